@@ -60,7 +60,7 @@ test-scenarios: configure
 test-full-load: configure
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target listcast-sim
 	status=0; \
-	tools/run-scenarios.py --simulate --jobs $(JOBS) scenarios/call-quality.json scenarios/reference*.json \
+	tools/run-scenarios.py --simulate --jobs $(JOBS) scenarios/call-quality.json scenarios/reference.json scenarios/reference-lossy.json \
 	  $(foreach name,attribution faults home-links independent relays stability,scenarios/$(name)/*.json) \
 	  || status=1; \
 	$(BUILD_DIRECTORY)/test-bin/listcast-sim --count 100000 && exit $$status
@@ -103,7 +103,7 @@ bench-peer: configure
 bench-webrtc: configure
 	tools/install-packages bench
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target listcast listcast-bench
-	$(BUILD_DIRECTORY)/bin/listcast-bench --calls 16 compare gateway gateway-and-relay janus-webrtc
+	$(BUILD_DIRECTORY)/bin/listcast-bench compare gateway gateway-and-relay janus-webrtc
 
 clean:
 	rm -rf build

@@ -1,175 +1,131 @@
-// One Listcast gateway with its relay and directory node, and the signaling of docs/gateway.md.
-#include <mutex>
-#include <nlohmann/json.hpp>
-#include <thread>
+// Listcast gateways with their relay and directory node, and the lab's emulated browsers.
+#include <fmt/format.h>
 
 #include "bench/peer/local_cluster.h"
-#include "bench/peer/webrtc_connection.h"
-#include "http/async_client.h"
+#include "io/clock.h"
+#include "lab/browser/session.h"
+#include "lab/browser/system_websocket.h"
 
 namespace listcast::bench {
 namespace {
 
-using nlohmann::json;
-
-constexpr Duration kHeartbeatInterval = 1s;
 // Spreads the phases of the members' periodic reports, as in calls that start at different times.
 constexpr Duration kJoinInterval = 13ms;
 
-// One participant's WebSocket. Thread-safe.
-class Signaling {
+class GatewayTransport final : public Transport,
+                               private browser::Network,
+                               private browser::SessionListener {
  public:
-  void set_websocket(const std::shared_ptr<http::WebSocket>& websocket) {
-    const std::lock_guard lock(mutex_);
-    websocket_ = websocket;
+  GatewayTransport(TransportOptions options, http::AsyncClient& http_client,
+                   browser::SessionOptions session_options, bool needs_standby, TimePoint join_time)
+      : options_(std::move(options)),
+        http_client_(http_client),
+        session_options_(std::move(session_options)),
+        needs_standby_(needs_standby),
+        join_time_(join_time) {}
+
+  bool is_ready() const override {
+    return session_ && session_->is_ready() && (session_->has_standby() || !needs_standby_) &&
+           session_->get_room().list_subscribed_tracks().size() ==
+               2 * (options_.member_addresses.size() - 1);
   }
 
-  void store_message(const json& message) {
-    const std::lock_guard lock(mutex_);
-    messages_[message.at("type")] = message;
+  void send_packets(TimePoint now, Packets packets) override {
+    if (!session_) return;
+    for (const browser::MediaPacket& packet : packets) session_->send_media(now, packet);
+    session_->handle_timeout(now);
   }
 
-  // Does nothing before set_websocket.
-  void send_message(const json& message) {
-    const std::lock_guard lock(mutex_);
-    if (websocket_) websocket_->send_text(message.dump());
+  void handle_datagram(TimePoint now, uint16_t port_number, const ReceivedBatch& batch,
+                       MutableBytes datagram) override {
+    if (!session_) return;
+    session_->handle_datagram(now, now - batch.read_delay, port_number, batch.source, datagram);
   }
 
-  // Returns the newest message of `type` once, or else null. Throws after an error.
-  json take_message(const std::string& type) {
-    const std::lock_guard lock(mutex_);
-    if (messages_.contains("error")) {
-      throw std::runtime_error("the gateway's signaling has failed: " + messages_["error"].dump());
-    }
-    return std::exchange(messages_[type], nullptr);
-  }
-
- private:
-  std::mutex mutex_;
-  std::shared_ptr<http::WebSocket> websocket_;
-  std::map<std::string, json> messages_;
-};
-
-class GatewayTransport final : public Transport {
- public:
-  GatewayTransport(TransportOptions options, std::shared_ptr<Signaling> signaling)
-      : options_(std::move(options)), signaling_(std::move(signaling)) {}
-
-  bool is_ready() const override { return connection_.is_connected(); }
-  void send_frame(TimePoint /*now*/, const Frame& frame) override { connection_.send_frame(frame); }
-
-  void handle_datagram(TimePoint now, const ReceivedBatch& batch, MutableBytes datagram) override {
-    connection_.handle_datagram(now, batch, datagram);
-  }
+  uint64_t get_failover_count() const override { return failover_count_; }
 
   void run_timers(TimePoint now) override {
-    connection_.run_timers(now);
-    if (!is_ready() || now < heartbeat_time_) return;
-    heartbeat_time_ = now + kHeartbeatInterval;
-    signaling_->send_message({{"type", "heartbeat"}});
+    if (!session_ && now >= join_time_) {
+      session_.emplace(now, page_, session_options_, static_cast<SessionListener&>(*this));
+    }
+    if (session_) session_->handle_timeout(now);
   }
 
-  // Joins, publishes, and subscribes to all others. Returns true once that is done.
-  bool advance_negotiation() {
-    if (!signaling_->take_message("joined").is_null()) send_offer(json::array());
-    if (const json answer = signaling_->take_message("answer"); !answer.is_null()) {
-      connection_.apply_answer(answer.at("sdp"));
-      signaling_->send_message({{"type", "answer_applied"}});
-      ++answer_count_;
-    }
-    if (answer_count_ == 1 && offer_count_ == 1) subscribe_if_complete();
-    return answer_count_ == 2;
+  void leave_call(TimePoint now) override {
+    if (session_) session_->leave_call(now);
   }
+  bool has_left() const override { return has_left_; }
 
  private:
-  void subscribe_if_complete() {
-    const json message = signaling_->take_message("participants");
-    if (message.is_null()) return;
-    json subscriptions = json::array();
-    size_t audio_mid = 0;
-    for (const json& member : message.at("participants")) {
-      audio_mid += 2;
-      for (const json& track : member.at("tracks")) {
-        subscriptions.push_back(
-            {{"mid", std::to_string(audio_mid + (track.at("kind") == "video" ? 1 : 0))},
-             {"member_id", member.at("member_id")},
-             {"track_id", track.at("track_id")}});
-      }
-    }
-    if (subscriptions.size() == 2 * (options_.member_addresses.size() - 1))
-      send_offer(subscriptions);
+  std::unique_ptr<browser::WebSocket> open_websocket(const std::string& gateway_url) override {
+    return browser::open_system_websocket(http_client_, gateway_url);
   }
+  std::unique_ptr<browser::UdpPort> open_udp_port() override { return options_.open_port(); }
 
-  void send_offer(const json& subscriptions) {
-    signaling_->send_message({{"type", "state"}, {"version", ++offer_count_}});
-    signaling_->send_message({{"type", "offer"},
-                              {"sdp", connection_.create_offer(subscriptions.size() / 2)},
-                              {"publications",
-                               {{{"mid", WebRtcConnection::kSendMids[0]}, {"label", "microphone"}},
-                                {{"mid", WebRtcConnection::kSendMids[1]}, {"label", "camera"}}}},
-                              {"subscriptions", subscriptions}});
+  void handle_packet(const browser::ReceivedPacket& packet) override {
+    options_.listener.handle_packet(packet);
+  }
+  void handle_keyframe_request() override { options_.listener.handle_keyframe_request(); }
+  void handle_gateway_change(const std::string& url) override { failover_count_ += url.empty(); }
+  void handle_end(const std::string& code) override {
+    has_left_ = code == "left";
+    if (has_left_) return;
+    fmt::print(stderr, "member {} of call {} has ended with {}\n", options_.member_index,
+               options_.call_index, code);
   }
 
   TransportOptions options_;
-  std::shared_ptr<Signaling> signaling_;
-  WebRtcConnection connection_{options_};
-  unsigned offer_count_ = 0;
-  unsigned answer_count_ = 0;
-  TimePoint heartbeat_time_;
+  http::AsyncClient& http_client_;
+  browser::SessionOptions session_options_;
+  bool needs_standby_;
+  TimePoint join_time_;
+  SystemRandom random_;
+  browser::Page page_{*this, random_};
+  uint64_t failover_count_ = 0;
+  bool has_left_ = false;
+  std::optional<browser::Session> session_;
 };
 
-class Gateway final : public Forwarder {
+class Gateways final : public Forwarder {
  public:
-  explicit Gateway(const TrialOptions& options)
-      : cluster_(options, 1),
-        process_(cluster_.start_node("gateway", get_node().name, get_node().admin_address,
-                                     options.forwarder_cpus, {"--max-connections", "10000"})) {}
-
-  pid_t get_pid() const override { return process_.get_pid(); }
-  std::optional<pid_t> get_relay_pid() const override { return cluster_.get_relay_pid(); }
-
-  std::unique_ptr<Transport> add_participant(TransportOptions options) override {
-    std::this_thread::sleep_for(kJoinInterval);
-    const auto signaling = std::make_shared<Signaling>();
-    const auto store_error = [=](const std::string& error) {
-      signaling->store_message({{"type", "error"}, {"message", error}});
-    };
-    http_.open_websocket(
-        http::Url::parse("http://" + get_node().http_address.advertised.to_string() + "/v1/signal"),
-        30s,
-        [=, token = cluster_.create_token(options)](const http::HttpRequest&,
-                                                    const auto& websocket) {
-          signaling->set_websocket(websocket);
-          signaling->send_message({{"type", "join"}, {"token", token}});
-          return http::WebSocketCallbacks{
-              [=](std::string_view text) { signaling->store_message(json::parse(text)); }, [] {}};
-        },
-        store_error);
-    auto transport = std::make_unique<GatewayTransport>(std::move(options), signaling);
-    transports_.push_back(transport.get());
-    return transport;
+  explicit Gateways(const TrialOptions& options) : cluster_(options, options.gateway_count) {
+    for (const cluster::GatewayNode& node : cluster_.get_config().gateways) {
+      std::vector<int> cpus = options.forwarder_cpus;
+      if (options.gateway_count > 1) cpus = {cpus[processes_.size() % cpus.size()]};
+      processes_.push_back(cluster_.start_node("gateway", node.name, node.admin_address, cpus,
+                                               {"--max-connections", "10000"}));
+    }
   }
 
-  void connect_participants(const WaitFunction& wait_until) override {
-    wait_until("all participants have subscribed", [&] {
-      return std::ranges::count_if(transports_, &GatewayTransport::advance_negotiation) ==
-             std::ssize(transports_);
-    });
+  std::vector<pid_t> list_pids() const override {
+    std::vector<pid_t> pids(processes_.size());
+    std::ranges::transform(processes_, pids.begin(), &io::ChildProcess::get_pid);
+    return pids;
+  }
+  std::optional<pid_t> get_relay_pid() const override { return cluster_.get_relay_pid(); }
+
+  // Consecutive members of a call join through different gateways.
+  std::unique_ptr<Transport> add_participant(TransportOptions options) override {
+    const std::vector<cluster::GatewayNode>& nodes = cluster_.get_config().gateways;
+    browser::SessionOptions session_options{{nodes[participant_count_++ % nodes.size()].get_url()},
+                                            cluster_.create_token(options)};
+    join_time_ = std::max(join_time_ + kJoinInterval, io::read_clock());
+    return std::make_unique<GatewayTransport>(
+        std::move(options), http_client_, std::move(session_options), nodes.size() > 1, join_time_);
   }
 
  private:
-  const cluster::GatewayNode& get_node() const { return cluster_.get_config().gateways[0]; }
-
   LocalCluster cluster_;
-  io::ChildProcess process_;
-  http::AsyncClient http_{{}};
-  std::vector<GatewayTransport*> transports_;
+  std::vector<io::ChildProcess> processes_;
+  http::AsyncClient http_client_{{}};
+  size_t participant_count_ = 0;
+  TimePoint join_time_;
 };
 
 }  // namespace
 
 std::unique_ptr<Forwarder> start_gateway(const TrialOptions& options) {
-  return std::make_unique<Gateway>(options);
+  return std::make_unique<Gateways>(options);
 }
 
 }  // namespace listcast::bench

@@ -1,42 +1,27 @@
 // Janus as browsers use it: VideoRoom, with one connection that publishes and one that subscribes.
 #include "bench/peer/janus_server.h"
-#include "bench/peer/webrtc_connection.h"
+#include "bench/peer/peer_transport.h"
 
 namespace listcast::bench {
 namespace {
 
 using nlohmann::json;
 
-struct JanusTransport final : Transport {
-  explicit JanusTransport(TransportOptions transport_options)
-      : options(std::move(transport_options)) {}
-
-  bool is_ready() const override { return subscriber.is_connected(); }
-  void send_frame(TimePoint /*now*/, const Frame& frame) override { publisher.send_frame(frame); }
-
-  void handle_datagram(TimePoint now, const ReceivedBatch& batch, MutableBytes datagram) override {
-    publisher.handle_datagram(now, batch, datagram);
-    subscriber.handle_datagram(now, batch, datagram);
-  }
-
-  void run_timers(TimePoint now) override {
-    publisher.run_timers(now);
-    subscriber.run_timers(now);
-  }
+struct JanusTransport final : PeerTransport {
+  using PeerTransport::PeerTransport;
 
   // Janus refuses the id 0.
   size_t get_room() const { return options.call_index + 1; }
 
-  TransportOptions options;
-  WebRtcConnection publisher{options};
-  WebRtcConnection subscriber{options};
+  browser::PeerConnection& publisher = add_connection();
+  browser::PeerConnection& subscriber = add_connection();
 };
 
 class JanusWebRtc final : public Forwarder {
  public:
   explicit JanusWebRtc(const TrialOptions& options) : server_(options) {}
 
-  pid_t get_pid() const override { return server_.get_pid(); }
+  std::vector<pid_t> list_pids() const override { return {server_.get_pid()}; }
 
   std::unique_ptr<Transport> add_participant(TransportOptions options) override {
     auto transport = std::make_unique<JanusTransport>(std::move(options));
@@ -52,7 +37,7 @@ class JanusWebRtc final : public Forwarder {
                               {"ptype", "publisher"},
                               {"room", transport->get_room()},
                               {"id", transport->options.member_index + 1}},
-                             {{"type", "offer"}, {"sdp", transport->publisher.create_offer(0)}});
+                             {{"type", "offer"}, {"sdp", transport->publisher.create_offer({})}});
     transport->publisher.apply_answer(response.at("sdp"));
     transports_.push_back(transport.get());
     return transport;

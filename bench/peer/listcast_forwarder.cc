@@ -10,7 +10,9 @@ namespace {
 class ClientTransport final : public Transport, private Listener {
  public:
   ClientTransport(TransportOptions options, client::ClientOptions client_options)
-      : options_(std::move(options)), core_(std::move(client_options), options_.sink, random_) {
+      : options_(std::move(options)),
+        port_(options_.open_port()),
+        core_(std::move(client_options), *port_, random_) {
     const TimePoint now = io::read_clock();
     core_.join(now);
     audio_track_ = core_.publish_track(now, {TrackKind::kAudio, "opus"}).track_id;
@@ -22,15 +24,17 @@ class ClientTransport final : public Transport, private Listener {
            core_.get_statistics().mode == TransportMode::kRelay;
   }
 
-  void send_frame(TimePoint now, const Frame& frame) override {
-    for (const MutableBytes& packet : frame.packets) {
-      core_.send(now, frame.is_video ? video_track_ : audio_track_, packet,
-                 {frame.is_keyframe, &packet == &frame.packets.back()});
+  void send_packets(TimePoint now, Packets packets) override {
+    for (const browser::MediaPacket& packet : packets) {
+      core_.send(now, packet.is_video ? video_track_ : audio_track_,
+                 rtp::encode_packet(packetizers_[packet.is_video].packetize_media(now, packet)),
+                 {packet.is_keyframe, packet.is_end_of_frame});
     }
     run_timers(now);
   }
 
-  void handle_datagram(TimePoint now, const ReceivedBatch& batch, MutableBytes datagram) override {
+  void handle_datagram(TimePoint now, uint16_t /*port_number*/, const ReceivedBatch& batch,
+                       MutableBytes datagram) override {
     core_.handle_datagram(now, batch.source, datagram);
     client::dispatch_events(core_, *this);
   }
@@ -43,9 +47,14 @@ class ClientTransport final : public Transport, private Listener {
   }
 
  private:
-  void on_packet(const PacketView& packet) override { options_.handle_packet(packet.payload); }
+  void on_packet(const PacketView& packet) override {
+    deliver_rtp_packet(packet.payload, options_.listener);
+  }
 
   TransportOptions options_;
+  std::unique_ptr<browser::UdpPort> port_;
+  // Indexed by is_video.
+  std::array<browser::Packetizer, 2> packetizers_{browser::Packetizer(1), browser::Packetizer(2)};
   SystemRandom random_;
   client::ClientCore core_;
   uint8_t audio_track_ = 0;
@@ -58,7 +67,7 @@ class Listcast final : public Forwarder {
       : cluster_(options, 0),
         topology_(std::make_shared<topology::Topology>(cluster_.get_config())) {}
 
-  pid_t get_pid() const override { return cluster_.get_relay_pid(); }
+  std::vector<pid_t> list_pids() const override { return {cluster_.get_relay_pid()}; }
 
   std::unique_ptr<Transport> add_participant(TransportOptions options) override {
     client::ClientOptions client_options{topology_, cluster_.create_token(options),

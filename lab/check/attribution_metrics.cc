@@ -136,7 +136,7 @@ bool has_dropping_relay(const RunModel& model, const DropIndex& drops, const Hop
   const std::set<std::string> relays =
       link.kind == HopKind::kRelayLink
           ? std::set{link.from, link.to}
-          : model.get_faults().get_used_relays(link.participant, interval);
+          : model.get_faults().get_used_servers(link.participant, interval);
   return std::ranges::any_of(relays, [&](const std::string& relay) {
     return drops.has_drop({HopKind::kRelay, 0, relay}, interval);
   });

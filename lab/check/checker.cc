@@ -8,6 +8,7 @@
 
 #include "lab/check/attribution_metrics.h"
 #include "lab/check/call_history_metrics.h"
+#include "lab/check/first_media.h"
 #include "lab/check/flow_metrics.h"
 #include "lab/check/gap_report.h"
 #include "lab/check/load_metrics.h"
@@ -60,7 +61,10 @@ Measurement measure_metric(const RunModel& model, const Expectation& expectation
                            const FlowAccumulator& flows, const DropIndex& drops) {
   Measurement from_flows = flows.get_measurement();
   switch (expectation.metric) {
+    case Metric::kFirstMediaP99Ms:
+      return measure_first_media(model, expectation);
     case Metric::kParticipantsPerRelayCore:
+    case Metric::kParticipantsPerServerCore:
       return measure_participants_per_core(model, expectation);
     case Metric::kDeliveredPpsPerRelayCore:
       return measure_deliveries_per_core(model, expectation, from_flows.value.value_or(0));

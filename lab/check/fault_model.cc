@@ -50,6 +50,10 @@ FaultModel::FaultModel(const Scenario& scenario, const history::History& history
   for (const auto& node : history.get_events<history::Node>()) {
     const bool is_new = node_sites_.emplace(node.name, node.site).second;
     if (is_new && node.role == history::NodeRole::kDirectory) replicas_.push_back(node);
+    if (node.role == history::NodeRole::kGateway) gateways_.insert(node.name);
+  }
+  for (const auto& participant : history.get_events<history::Participant>()) {
+    if (participant.uses_webrtc) webrtc_participants_.insert(participant.participant);
   }
   for (const auto& step : history.get_events<history::AppliedFault>()) apply_step(step);
   for (const auto& use : history.get_events<history::RelayUse>()) {
@@ -81,18 +85,22 @@ FaultModel::FaultModel(const Scenario& scenario, const history::History& history
       relay_failure_instants_.add({outage.from, outage.from});
     }
   }
-  common_time_without_majority_ = find_time_without_majority(std::string());
-  std::map<decltype(sides)::mapped_type, IntervalSet> results;
+  add_gateway_uses(history);
+  common_time_without_majority_ = {find_time_without_majority(std::string(), false),
+                                   find_time_without_majority(std::string(), true)};
+  std::map<std::pair<decltype(sides)::mapped_type, bool>, IntervalSet> results;
   for (const auto& [participant, signature] : sides) {
-    const auto [result, is_new] = results.try_emplace(signature);
-    if (is_new) result->second = find_time_without_majority(participant);
+    const bool uses_webrtc = webrtc_participants_.contains(participant);
+    const auto [result, is_new] = results.try_emplace({signature, uses_webrtc});
+    if (is_new) result->second = find_time_without_majority(participant, uses_webrtc);
     time_without_majority_[participant] = result->second;
   }
   for (const FaultSpan& span : spans_) {
     if (scenario.faults[span.fault].loss_percent < 100) continue;
     for (const Hop& hop : span.hops) {
       if (hop.kind == HopKind::kRelayLink) continue;
-      time_without_majority_.try_emplace(hop.participant, common_time_without_majority_)
+      time_without_majority_
+          .try_emplace(hop.participant, get_time_without_majority(hop.participant))
           .first->second.add(span.interval);
     }
   }
@@ -127,6 +135,49 @@ void FaultModel::apply_step(const history::AppliedFault& step) {
   }
   span->side_b.merge(get_endpoints(step.side_b));
   span->hops.insert(step.hops.begin(), step.hops.end());
+}
+
+void FaultModel::add_gateway_uses(const history::History& history) {
+  std::map<uint32_t, std::vector<const history::GatewayUse*>> all_uses;
+  for (const auto& use : history.get_events<history::GatewayUse>()) {
+    all_uses[use.participant].push_back(&use);
+  }
+  for (const auto& [participant, uses] : all_uses) {
+    for (size_t index = 0; index < uses.size(); ++index) {
+      add_possible_relays(
+          *uses[index],
+          {uses[index]->time_ns, index + 1 < uses.size() ? uses[index + 1]->time_ns : kNever});
+    }
+    uses_[{participant, true}] = uses_[{participant, false}];
+  }
+}
+
+// A gateway may use a relay once each one that it prefers has had a fault, and until a failover
+// from a relay that is down or cut off.
+void FaultModel::add_possible_relays(const history::GatewayUse& use, const Interval& interval) {
+  std::vector<Use>& uses = uses_[{use.participant, false}];
+  IntervalSet time_without_relay(interval);
+  Interval candidacy = interval;
+  for (const std::string& relay : use.relays) {
+    IntervalSet outages = get_downtime(relay);
+    int64_t first_fault_ns = kNever;
+    for (const FaultSpan& span : spans_) {
+      const bool is_cut_off = is_separated(span, use.gateway, relay);
+      if (is_cut_off) outages.add(span.interval);
+      if (is_cut_off || span.targets.contains(relay) || span.side_b.contains(relay) ||
+          has_relay_link(span,
+                         [&](const Hop& link) { return link.from == relay || link.to == relay; })) {
+        first_fault_ns = std::min(first_fault_ns, span.interval.from);
+      }
+    }
+    IntervalSet time(candidacy);
+    for (const Interval& outage : outages) time.subtract({outage.from + kFlightNs, outage.to});
+    for (const Interval& part : time) uses.push_back({part, relay, use.gateway});
+    time_without_relay.subtract(time);
+    if (first_fault_ns == kNever) break;
+    candidacy.from = std::max(candidacy.from, first_fault_ns);
+  }
+  for (const Interval& part : time_without_relay) uses.push_back({part, "", use.gateway});
 }
 
 const IntervalSet& FaultModel::get_downtime(const Endpoint& endpoint) const {
@@ -172,7 +223,9 @@ bool FaultModel::has_majority(const Endpoint& participant, int64_t time_ns) cons
   });
 }
 
-IntervalSet FaultModel::find_time_without_majority(const Endpoint& participant) const {
+// The failure of a gateway does not exempt its participants, so one that is down counts too.
+IntervalSet FaultModel::find_time_without_majority(const Endpoint& participant,
+                                                   bool uses_webrtc) const {
   std::set<int64_t> change_times;
   for (const FaultSpan& span : spans_) {
     for (const auto& [endpoint, interval] : span.targets) {
@@ -182,7 +235,11 @@ IntervalSet FaultModel::find_time_without_majority(const Endpoint& participant) 
   IntervalSet result;
   for (auto time = change_times.begin(); time != change_times.end() && *time < kNever; ++time) {
     const auto next = std::next(time);
-    if (!has_majority(participant, *time)) {
+    const auto connects_to_majority = [&](const std::string& gateway) {
+      return is_connected(participant, gateway, *time) && has_majority(gateway, *time);
+    };
+    if (uses_webrtc ? std::ranges::none_of(gateways_, connects_to_majority)
+                    : !has_majority(participant, *time)) {
       result.add({*time, next == change_times.end() ? kNever : *next - 1});
     }
   }
@@ -191,7 +248,9 @@ IntervalSet FaultModel::find_time_without_majority(const Endpoint& participant) 
 
 const IntervalSet& FaultModel::get_time_without_majority(uint32_t participant) const {
   const auto entry = time_without_majority_.find(participant);
-  return entry == time_without_majority_.end() ? common_time_without_majority_ : entry->second;
+  return entry == time_without_majority_.end()
+             ? common_time_without_majority_[webrtc_participants_.contains(participant)]
+             : entry->second;
 }
 
 std::span<const FaultModel::Use> FaultModel::get_uses(uint32_t participant, bool is_uplink) const {
@@ -200,15 +259,16 @@ std::span<const FaultModel::Use> FaultModel::get_uses(uint32_t participant, bool
   return entry == uses_.end() ? std::span(&kNoRelay, 1) : std::span(entry->second);
 }
 
-std::set<std::string> FaultModel::get_used_relays(uint32_t participant,
-                                                  const Interval& interval) const {
-  std::set<std::string> relays;
+std::set<std::string> FaultModel::get_used_servers(uint32_t participant,
+                                                   const Interval& interval) const {
+  std::set<std::string> servers;
   for (const bool is_uplink : {false, true}) {
     for (const Use& use : get_uses(participant, is_uplink)) {
-      if (!use.relay.empty() && use.interval.overlaps(interval)) relays.insert(use.relay);
+      if (use.interval.overlaps(interval)) servers.insert({use.relay, use.gateway});
     }
   }
-  return relays;
+  servers.erase("");
+  return servers;
 }
 
 // Links are encrypted, so a flow's route is known only by its ends. Between sites it can include
@@ -218,6 +278,8 @@ bool FaultModel::may_use_link(const Hop& link, const Path& path) const {
     return node_sites_.contains(first) && node_sites_.contains(second) &&
            node_sites_.at(first) == node_sites_.at(second);
   };
+  if (is_gateway(link.from)) return link.from == path.ingress_gateway && link.to == path.ingress;
+  if (is_gateway(link.to)) return link.from == path.egress && link.to == path.egress_gateway;
   if (link.from != path.ingress && link.to != path.egress) return false;
   if (is_same_site(link.from, link.to)) return link.from == path.ingress && link.to == path.egress;
   return is_same_site(link.from, path.ingress) && is_same_site(link.to, path.egress);
@@ -225,6 +287,8 @@ bool FaultModel::may_use_link(const Hop& link, const Path& path) const {
 
 bool FaultModel::is_route_faulted(const FaultSpan& span, const Path& path) const {
   return is_separated(span, path.ingress, path.egress) ||
+         is_separated(span, path.ingress_gateway, path.ingress) ||
+         is_separated(span, path.egress, path.egress_gateway) ||
          has_relay_link(span, [&](const Hop& link) { return may_use_link(link, path); });
 }
 
@@ -244,7 +308,8 @@ std::vector<FaultModel::Path> FaultModel::list_paths(uint32_t sender, uint32_t r
   for (const Use& up : get_uses(sender, true)) {
     for (const Use& down : get_uses(receiver, false)) {
       const Interval common = up.interval.intersect(down.interval).intersect(interval);
-      if (!common.is_empty()) paths.push_back({common, up.relay, down.relay});
+      if (!common.is_empty())
+        paths.push_back({common, up.relay, down.relay, up.gateway, down.gateway});
     }
   }
   return paths;
@@ -259,14 +324,15 @@ IntervalSet FaultModel::get_faulted_use(const FaultSpan& span, uint32_t sender,
   IntervalSet result;
   for (const Path& path : list_paths(sender, receiver, span.interval)) {
     for (const Endpoint& endpoint :
-         std::array<Endpoint, 4>{sender, path.ingress, path.egress, receiver}) {
+         std::array<Endpoint, 6>{sender, path.ingress_gateway, path.ingress, path.egress,
+                                 path.egress_gateway, receiver}) {
       const auto target = span.targets.find(endpoint);
       if (target != span.targets.end() && span.action != FaultAction::kPartition) {
         result.add(path.interval.intersect(target->second));
       }
     }
-    if (is_separated(span, sender, path.ingress) || is_route_faulted(span, path) ||
-        is_separated(span, path.egress, receiver)) {
+    if (is_separated(span, sender, path.get_first_server()) || is_route_faulted(span, path) ||
+        is_separated(span, path.get_last_server(), receiver)) {
       result.add(path.interval);
     }
   }
@@ -279,7 +345,8 @@ IntervalSet FaultModel::get_faulted_time(uint32_t sender, uint32_t receiver) con
   // A detour leads from the ingress through any relay to the egress.
   for (const Path& path : list_paths(sender, receiver)) {
     const auto is_on_detour = [&](const Hop& link) {
-      return link.from == path.ingress || link.to == path.egress;
+      return !is_gateway(link.from) && !is_gateway(link.to) &&
+             (link.from == path.ingress || link.to == path.egress);
     };
     for (const Interval& detour : get_detour_time(path)) {
       result.add(relay_failure_instants_.intersect(detour));

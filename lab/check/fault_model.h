@@ -6,6 +6,7 @@
 #include <span>
 #include <string>
 #include <unordered_map>
+#include <unordered_set>
 #include <variant>
 #include <vector>
 
@@ -37,19 +38,31 @@ class FaultModel {
   struct Use {
     Interval interval;
     std::string relay;
+    // Of a WebRTC participant. Its relay is not observed, so its uses are all that are possible.
+    std::string gateway;
   };
 
   // The first and last relay of a flow during `interval`. An empty name means none.
   struct Path {
+    const std::string& get_first_server() const {
+      return ingress_gateway.empty() ? ingress : ingress_gateway;
+    }
+    const std::string& get_last_server() const {
+      return egress_gateway.empty() ? egress : egress_gateway;
+    }
+
     Interval interval;
     std::string ingress;
     std::string egress;
+    std::string ingress_gateway;
+    std::string egress_gateway;
   };
 
   FaultModel(const Scenario& scenario, const history::History& history);
 
   // In order of their start.
   const std::vector<FaultSpan>& get_spans() const { return spans_; }
+  bool is_gateway(const std::string& node) const { return gateways_.contains(node); }
   // Killed or paused.
   const IntervalSet& get_downtime(const Endpoint& endpoint) const;
   // Killed, paused, stalled or overloaded.
@@ -57,8 +70,9 @@ class FaultModel {
   // The participant could not exchange datagrams with a connected majority of directory replicas.
   const IntervalSet& get_time_without_majority(uint32_t participant) const;
   std::span<const Use> get_uses(uint32_t participant, bool is_uplink) const;
-  // The relays that carried the participant's media during `interval`, in either direction.
-  std::set<std::string> get_used_relays(uint32_t participant, const Interval& interval) const;
+  // The relays and gateways that carried the participant's media during `interval`, in either
+  // direction.
+  std::set<std::string> get_used_servers(uint32_t participant, const Interval& interval) const;
   std::vector<Path> list_paths(uint32_t sender, uint32_t receiver,
                                const Interval& interval = {}) const;
   // When media from `sender` to `receiver` used something that `span` had faulted.
@@ -69,9 +83,11 @@ class FaultModel {
 
  private:
   void apply_step(const history::AppliedFault& step);
+  void add_gateway_uses(const history::History& history);
+  void add_possible_relays(const history::GatewayUse& use, const Interval& interval);
   bool is_connected(const Endpoint& first, const Endpoint& second, int64_t time_ns) const;
   bool has_majority(const Endpoint& participant, int64_t time_ns) const;
-  IntervalSet find_time_without_majority(const Endpoint& participant) const;
+  IntervalSet find_time_without_majority(const Endpoint& participant, bool uses_webrtc) const;
   bool may_use_link(const history::Hop& link, const Path& path) const;
   bool is_route_faulted(const FaultSpan& span, const Path& path) const;
   IntervalSet get_detour_time(const Path& path) const;
@@ -79,13 +95,16 @@ class FaultModel {
   const Scenario& scenario_;
   std::map<std::string, size_t> node_sites_;
   std::vector<history::Node> replicas_;
+  std::set<std::string> gateways_;
+  std::unordered_set<uint32_t> webrtc_participants_;
   std::vector<FaultSpan> spans_;
   std::map<Endpoint, IntervalSet> downtime_;
   IntervalSet relay_failure_instants_;
   std::map<std::pair<uint32_t, bool>, std::vector<Use>> uses_;
   // Participants that no network fault names share common_time_without_majority_.
   std::unordered_map<uint32_t, IntervalSet> time_without_majority_;
-  IntervalSet common_time_without_majority_;
+  // Indexed by uses_webrtc.
+  std::array<IntervalSet, 2> common_time_without_majority_;
 };
 
 }  // namespace listcast::lab::check

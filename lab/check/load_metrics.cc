@@ -14,11 +14,13 @@ double get_duration_s(const Interval& interval) {
   return interval.is_empty() ? 0 : to_seconds(interval.to - interval.from);
 }
 
-// Each sample's increase is spread evenly over the time since the relay's previous sample.
-std::map<std::string, double> get_cpu_s_by_relay(const RunModel& model, const Interval& window) {
+// Each sample's increase is spread evenly over the time since the node's previous sample.
+std::map<std::string, double> get_cpu_s_by_node(const RunModel& model, const Interval& window,
+                                                bool includes_gateways) {
   std::map<std::string, const history::CpuSample*> previous_samples;
   std::map<std::string, double> totals_s;
   for (const auto& sample : model.get_history().get_events<history::CpuSample>()) {
+    if (!includes_gateways && model.get_faults().is_gateway(sample.node)) continue;
     const history::CpuSample* previous = std::exchange(previous_samples[sample.node], &sample);
     if (previous == nullptr || previous->time_ns == sample.time_ns) continue;
     const Interval interval{previous->time_ns, sample.time_ns};
@@ -29,10 +31,15 @@ std::map<std::string, double> get_cpu_s_by_relay(const RunModel& model, const In
   return totals_s;
 }
 
-Measurement divide_by_cpu_time(const RunModel& model, const Interval& window, double amount) {
+Measurement divide_by_cpu_time(const RunModel& model, const Expectation& expectation,
+                               double amount) {
+  const Interval window = model.get_window(expectation);
   if (model.get_history().get_events<history::CpuSample>().empty()) return {.is_supported = false};
   double cpu_s = 0;
-  for (const auto& [relay, relay_cpu_s] : get_cpu_s_by_relay(model, window)) cpu_s += relay_cpu_s;
+  for (const auto& [node, node_cpu_s] :
+       get_cpu_s_by_node(model, window, expectation.metric == Metric::kParticipantsPerServerCore)) {
+    cpu_s += node_cpu_s;
+  }
   if (cpu_s <= 0 || amount == 0) return {};
   const double duration_s = get_duration_s(window);
   return {amount / cpu_s,
@@ -119,12 +126,12 @@ Measurement measure_participants_per_core(const RunModel& model, const Expectati
     sending.subtract(model.get_faults().get_downtime(member.get_participant()));
     for (const Interval& interval : sending) sending_s += get_duration_s(interval);
   }
-  return divide_by_cpu_time(model, window, sending_s);
+  return divide_by_cpu_time(model, expectation, sending_s);
 }
 
 Measurement measure_deliveries_per_core(const RunModel& model, const Expectation& expectation,
                                         double delivery_count) {
-  return divide_by_cpu_time(model, model.get_window(expectation), delivery_count);
+  return divide_by_cpu_time(model, expectation, delivery_count);
 }
 
 Measurement measure_directory_peak(const RunModel& model, const Expectation& expectation) {
@@ -263,7 +270,8 @@ Measurement count_displaced_participants(const RunModel& model, const Expectatio
 // A relay that was killed or paused at any time in the window does not count as running.
 Measurement measure_relay_imbalance(const RunModel& model, const Expectation& expectation) {
   const Interval window = model.get_window(expectation);
-  const std::map<std::string, double> cpu_s_by_relay = get_cpu_s_by_relay(model, window);
+  const std::map<std::string, double> cpu_s_by_relay =
+      get_cpu_s_by_node(model, window, /*includes_gateways=*/false);
   if (cpu_s_by_relay.empty()) return {.is_supported = false};
   struct SiteLoad {
     double cpu_s = 0;

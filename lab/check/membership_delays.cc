@@ -7,19 +7,6 @@ namespace {
 
 using history::RequestKind;
 
-// The longest part of `wait` outside `exemption`, or nothing if all of it is exempt. An exemption
-// ends kSettleNs after the recovery, and a wait that outlasts it counts from that recovery.
-std::optional<double> get_wait_ms(const Interval& wait, const IntervalSet& exemption) {
-  IntervalSet counted(wait);
-  counted.subtract(exemption);
-  std::optional<double> longest_ms;
-  for (const Interval& part : counted) {
-    const int64_t from_ns = std::max(wait.from, part.from - kSettleNs);
-    longest_ms = std::max(longest_ms.value_or(0), to_milliseconds(part.to - from_ns));
-  }
-  return longest_ms;
-}
-
 // The wait of `member` from `from_ns` until `done_ns`. A member that ends first stops waiting, and
 // one that still waits at the end of the run waits forever.
 std::optional<double> get_member_wait_ms(const RunModel& model, const Member& member,
@@ -93,6 +80,22 @@ Measurement measure_with_fallback(const RunModel& model, const Expectation& expe
 
 }  // namespace
 
+std::optional<double> get_wait_ms(const Interval& wait, const IntervalSet& exemption) {
+  IntervalSet counted(wait);
+  counted.subtract(exemption);
+  std::optional<double> longest_ms;
+  for (const Interval& part : counted) {
+    const int64_t from_ns = std::max(wait.from, part.from - kSettleNs);
+    longest_ms = std::max(longest_ms.value_or(0), to_milliseconds(part.to - from_ns));
+  }
+  return longest_ms;
+}
+
+bool is_source_change(const Operation& operation) {
+  return operation.request.kind == RequestKind::kSourceLeave ||
+         operation.request.kind == RequestKind::kSourceJoin;
+}
+
 bool is_change(const Operation& operation) {
   return operation.request.kind != RequestKind::kRepeatJoin &&
          operation.request.kind != RequestKind::kRead;
@@ -109,6 +112,8 @@ Measurement measure_apply_delay(const RunModel& model, const Expectation& expect
     for (const Member& author : model.get_members()) {
       for (const Operation& change : author.operations) {
         if (!is_change(change) || !window.contains(change.ack_ns)) continue;
+        // `state_applied` does not say that the change is saved.
+        if (author.participant->uses_webrtc && is_source_change(change)) continue;
         for (const Member* member : model.get_call_members(author.call->call)) {
           const Interval stay{member->join_ack_ns,
                               std::min(member->end_ns, member->removal_ns) - 1};

@@ -19,6 +19,10 @@ Measurement count_applied_refusals(const RunModel& model, const Expectation& exp
 
 // A join, a leave or a change of the source filter.
 bool is_change(const Operation& operation);
+bool is_source_change(const Operation& operation);
+// The longest part of `wait` outside `exemption`, or nothing if all of it is exempt. An exemption
+// ends kSettleNs after the recovery, and a wait that outlasts it counts from that recovery.
+std::optional<double> get_wait_ms(const Interval& wait, const IntervalSet& exemption);
 // Such as "request 2 at 1.500 s of participant 7 (incarnation 12, call 3)".
 std::string format_operation(const Member& member, const Operation& operation);
 

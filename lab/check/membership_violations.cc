@@ -77,11 +77,6 @@ int64_t get_removal_time(const RunModel& model, const FinalCalls& final_calls,
   return removal_ns < member.end_ns ? removal_ns : kNever;
 }
 
-bool is_source_change(const Operation& operation) {
-  return operation.request.kind == RequestKind::kSourceLeave ||
-         operation.request.kind == RequestKind::kSourceJoin;
-}
-
 bool is_change_lost(const RunModel& model, const FinalCalls& final_calls, const Member& member,
                     const Operation& change) {
   const FinalCall* call = find_final_call(final_calls, member);

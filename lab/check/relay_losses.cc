@@ -27,7 +27,8 @@ void RelayLosses::add_slow_relay_losses(const Flow& flow) {
     for (const FaultModel::Path& path : faults.list_paths(
              flow.sender->get_participant(), flow.receiver->get_participant(), span.interval)) {
       const Interval use{path.interval.from - kFlightNs, path.interval.to + kFlightNs};
-      for (const std::string& relay : {path.ingress, path.egress}) {
+      for (const std::string& relay :
+           {path.ingress, path.egress, path.ingress_gateway, path.egress_gateway}) {
         if (!span.targets.contains(relay)) continue;
         for (const Interval& interval : flow.expected_time.intersect(use)) {
           for (const Packet& packet : flow.get_packets(interval)) {
@@ -61,6 +62,8 @@ void RelayLosses::add_flow(const Flow& flow) {
         next_ns = packet.send_ns + kResolutionNs;
         if (is_loss_explained(flow, path, packet.send_ns)) continue;
         loss_times_[{path.ingress, path.egress}].add({packet.send_ns, next_ns});
+        loss_times_[{path.get_first_server(), path.get_last_server()}].add(
+            {packet.send_ns, next_ns});
       }
     }
   }
@@ -77,6 +80,11 @@ bool RelayLosses::is_loss_explained(const Flow& flow, const FaultModel::Path& pa
                                     int64_t send_ns) const {
   using enum history::HopKind;
   const Interval flight{send_ns, send_ns + kFlightNs};
+  for (const std::string& gateway : {path.ingress_gateway, path.egress_gateway}) {
+    if (drops_->has_drop({kRelay, 0, gateway}, flight) ||
+        drops_->has_relay_link_drop(gateway, flight))
+      return true;
+  }
   return has_home_link_drop(flow, send_ns) || drops_->has_drop({kRelay, 0, path.ingress}, flight) ||
          drops_->has_drop({kRelay, 0, path.egress}, flight) ||
          (path.ingress != path.egress && (drops_->has_relay_link_drop(path.ingress, flight) ||

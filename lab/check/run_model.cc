@@ -58,6 +58,7 @@ RunModel::RunModel(const Scenario& scenario, const history::History& history)
   add_members();
   add_operations();
   add_rosters();
+  infer_leave_versions();
   find_member_ends();
   for (const auto& mute : history.get_events<history::Mute>()) {
     IntervalSet& muted_time = get_mutable_member(mute.incarnation).muted_time;
@@ -154,6 +155,26 @@ void RunModel::add_rosters() {
   }
 }
 
+// `left` names no roster. Every roster after the last that is known to have the member lacks it.
+void RunModel::infer_leave_versions() {
+  for (Member& member : members_) {
+    if (!member.participant->uses_webrtc || member.leave_ack_ns == kNever) continue;
+    uint64_t last_version = member.join_version;
+    for (const Member* observer : get_call_members(member.call->call)) {
+      for (const history::Roster* roster : observer->rosters) {
+        if (roster->call_id == member.call_id &&
+            std::ranges::count(roster->members, member.member_id, &history::RosterMember::member) >
+                0) {
+          last_version = std::max(last_version, roster->version);
+        }
+      }
+    }
+    for (Operation& operation : member.operations) {
+      if (operation.request.kind == RequestKind::kLeave) operation.version = last_version + 1;
+    }
+  }
+}
+
 void RunModel::find_member_ends() {
   std::vector<Member*> newest_first;
   newest_first.reserve(members_.size());
@@ -197,7 +218,8 @@ bool is_admitted(const std::vector<size_t>& values, size_t value) {
 static bool is_admitted_end(const Filter& filter, const Member& member,
                             const std::vector<size_t>& end_classes) {
   const size_t link_class = member.participant->home_link_class;
-  return is_admitted(filter.groups, member.call->group) &&
+  const ClientKind kind = member.participant->uses_webrtc ? ClientKind::kWebRtc : ClientKind::kSdk;
+  return kind == filter.clients.value_or(kind) && is_admitted(filter.groups, member.call->group) &&
          is_admitted(filter.home_link_classes, link_class) && is_admitted(end_classes, link_class);
 }
 

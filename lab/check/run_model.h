@@ -83,6 +83,7 @@ class RunModel {
   void add_members();
   void add_operations();
   void add_rosters();
+  void infer_leave_versions();
   void find_member_ends();
 
   const Scenario& scenario_;

@@ -10,7 +10,7 @@ namespace listcast::lab::history {
 namespace {
 
 // Each table is in the order of its enumeration, or of the alternatives of Event.
-constexpr std::string_view kNodeRoleNames[] = {"relay", "directory"};
+constexpr std::string_view kNodeRoleNames[] = {"relay", "gateway", "directory"};
 constexpr std::string_view kRequestKindNames[] = {"join",        "leave",       "source_leave",
                                                   "source_join", "repeat_join", "read"};
 constexpr std::string_view kResultNames[] = {"saved", "refused", "unknown"};
@@ -43,7 +43,8 @@ constexpr std::string_view kEventNames[] = {"node",
                                             "observed_loss",
                                             "stall",
                                             "discard_sample",
-                                            "capacity_verdict"};
+                                            "capacity_verdict",
+                                            "gateway_use"};
 static_assert(std::size(kEventNames) == std::variant_size_v<Event>);
 
 size_t find_name(const nlohmann::json& value, std::span<const std::string_view> names) {
@@ -70,7 +71,8 @@ LISTCAST_DEFINE_ENUM_NAMES(HopKind)
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Node, name, role, site)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Call, call, name, group)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Participant, participant, site, media_profile, home_link_class)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Participant, participant, site, media_profile, home_link_class,
+                                   uses_webrtc)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Incarnation, incarnation, participant, call)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Request, time_ns, request, incarnation, kind, source)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outcome, time_ns, request, incarnation, result, call_id, version,
@@ -83,6 +85,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Hop, kind, participant, from, to)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Endpoints, nodes, participants)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AppliedFault, time_ns, fault, target, side_b, hops)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RelayUse, time_ns, participant, is_uplink, relay)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GatewayUse, time_ns, participant, gateway, relays)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HopSample, time_ns, from_ns, hop, packet_count, dropped_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CpuSample, time_ns, node, cpu_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Verdict, time_ns, hop, is_loss)

@@ -12,7 +12,7 @@ namespace listcast::lab::history {
 // Every time_ns is in nanoseconds on the scenario clock, so it is negative during the warmup.
 // `site`, `group`, `media_profile`, `home_link_class` and `fault` index the scenario's lists.
 
-enum class NodeRole : uint8_t { kRelay, kDirectory };
+enum class NodeRole : uint8_t { kRelay, kGateway, kDirectory };
 
 struct Node {
   std::string name;
@@ -32,6 +32,7 @@ struct Participant {
   size_t site = 0;
   size_t media_profile = 0;
   size_t home_link_class = 0;
+  bool uses_webrtc = false;
 };
 
 // The participant uses the home link of `first_participant`.
@@ -69,8 +70,9 @@ struct Outcome {
   uint32_t incarnation = 0;
   Result result = Result::kSaved;
   uint64_t call_id = 0;  // kSaved: the product's ID of the call instance.
-  uint64_t version = 0;  // kSaved: the first roster version known to hold the change.
-  uint32_t member = 0;   // A saved join: the product's member ID.
+  uint64_t version =
+      0;  // kSaved: the first roster version known to hold the change, or 0 if it is not told.
+  uint32_t member = 0;  // A saved join: the product's member ID.
 };
 
 struct RosterMember {
@@ -116,6 +118,7 @@ struct FinalCall {
   std::vector<RosterMember> members;
 };
 
+// A gateway counts as a relay here, so a link between a gateway and a relay is a kRelayLink.
 enum class HopKind : uint8_t { kUplink, kDownlink, kRelay, kRelayLink };
 
 struct Hop {
@@ -151,6 +154,15 @@ struct RelayUse {
   std::string relay;
 };
 
+// From this time the participant's active connection is to this gateway. An empty name means none.
+struct GatewayUse {
+  int64_t time_ns = 0;
+  uint32_t participant = 0;
+  std::string gateway;
+  // The relays that the gateway prefers for the call, the best first.
+  std::vector<std::string> relays;
+};
+
 // Datagrams offered to a hop and dropped on it since from_ns, at most about 1 s before time_ns.
 // For a link, the emulator's drops for any reason. For a relay, the kernel's drops at its sockets.
 // Intervals with no drop may be omitted.
@@ -162,7 +174,8 @@ struct HopSample {
   uint64_t dropped_count = 0;
 };
 
-// Cumulative CPU time of a relay, about every 250 ms. It may start from 0 again after a restart.
+// Cumulative CPU time of a relay or gateway, about every 250 ms. It may start from 0 again after a
+// restart.
 struct CpuSample {
   int64_t time_ns = 0;
   std::string node;
@@ -258,10 +271,10 @@ struct RunError {
   std::string message;
 };
 
-using Event =
-    std::variant<Node, Call, Participant, Incarnation, Request, Outcome, Roster, Removal, FinalCall,
-                 AppliedFault, RelayUse, HopSample, CpuSample, Verdict, VerdictPoll, HistoryRow,
-                 HistoryRead, DirectoryLoad, Validity, RunError, KeyframeRequest, Mute, SharedLink,
-                 ClientLoad, BottleneckSample, ObservedLoss, Stall, DiscardSample, CapacityVerdict>;
+using Event = std::variant<Node, Call, Participant, Incarnation, Request, Outcome, Roster, Removal,
+                           FinalCall, AppliedFault, RelayUse, HopSample, CpuSample, Verdict,
+                           VerdictPoll, HistoryRow, HistoryRead, DirectoryLoad, Validity, RunError,
+                           KeyframeRequest, Mute, SharedLink, ClientLoad, BottleneckSample,
+                           ObservedLoss, Stall, DiscardSample, CapacityVerdict, GatewayUse>;
 
 }  // namespace listcast::lab::history

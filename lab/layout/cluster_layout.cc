@@ -3,7 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
 #include <stdexcept>
+
+#include "emulation/fast_random.h"
 
 namespace listcast::lab {
 namespace {
@@ -14,6 +17,12 @@ constexpr uint16_t kClientPort = 11100;
 constexpr uint16_t kPeerListenPort = 11200;
 constexpr uint16_t kPeerAdvertisedPort = 11300;
 constexpr uint16_t kAdminPort = 11400;
+constexpr uint16_t kHttpPort = 11500;
+constexpr uint16_t kFirstMappingPort = 11600;
+// Each gateway has one.
+constexpr uint16_t kFirstAliasPort = kFirstMappingPort + kGatewayMappingCount;
+// The lower ones belong to the participant's home link, media and kind of client.
+constexpr uint64_t kGatewayRandomStream = 4;
 // On one machine, each replica site gets one directory node per this many participants.
 constexpr size_t kParticipantsPerDirectoryNode = 50000;
 
@@ -21,21 +30,33 @@ size_t divide_rounding_up(size_t dividend, size_t divisor) {
   return (dividend + divisor - 1) / divisor;
 }
 
-// Returns the number of relay machines.
-size_t add_relays(const Scenario& scenario, ClusterLayout& layout) {
-  const size_t relays_per_machine = std::max<size_t>(scenario.environment.relays_per_machine, 1);
+// Returns the number of their machines.
+size_t add_servers(const Scenario& scenario, ClusterLayout& layout) {
+  std::vector<NodeLayout> gateways;
   size_t first_machine = 0;
   for (size_t site = 0; site < scenario.sites.size(); ++site) {
-    for (size_t i = 0; i < scenario.sites[site].relay_count; ++i) {
-      const size_t machine = first_machine + i / relays_per_machine;
-      layout.nodes.push_back({.name = fmt::format("{}-relay-{}", scenario.sites[site].name, i),
-                              .site = site,
-                              .machine = machine,
-                              .relay_machine = machine});
+    const Site& settings = scenario.sites[site];
+    const auto create_node = [&](NodeRole role, size_t index, size_t site_machine) {
+      return NodeLayout{fmt::format("{}-{}-{}", settings.name, get_name(role), index), role, site,
+                        first_machine + site_machine, first_machine + site_machine};
+    };
+    const size_t relays_per_machine = settings.relays_per_machine.value_or(
+        std::max<size_t>(scenario.environment.relays_per_machine, 1));
+    for (size_t i = 0; i < settings.relay_count; ++i) {
+      layout.nodes.push_back(create_node(NodeRole::kRelay, i, i / relays_per_machine));
     }
-    first_machine += divide_rounding_up(scenario.sites[site].relay_count, relays_per_machine);
+    size_t machine_count = divide_rounding_up(settings.relay_count, relays_per_machine);
+    for (size_t i = 0; i < settings.gateway_count; ++i) {
+      const size_t machine =
+          settings.gateways_per_machine ? i / *settings.gateways_per_machine : machine_count;
+      gateways.push_back(create_node(NodeRole::kGateway, i, machine));
+      machine_count = std::max(machine_count, machine + 1);
+    }
+    first_machine += machine_count;
   }
   layout.relay_count = layout.nodes.size();
+  layout.nodes.insert(layout.nodes.end(), gateways.begin(), gateways.end());
+  layout.server_count = layout.nodes.size();
   return first_machine;
 }
 
@@ -51,14 +72,14 @@ void add_directories(const Scenario& scenario, size_t participant_count, Cluster
     const size_t site = sites[i % sites.size()];
     layout.nodes.push_back({.name = fmt::format("{}-directory-{}", scenario.sites[site].name,
                                                 site_node_counts[site]++),
-                            .is_relay = false,
+                            .role = NodeRole::kDirectory,
                             .site = site,
                             .machine = environment.relay_machine_count + i % machine_count});
   }
 }
 
 void check_machines(const Environment& environment, const Machines& machines,
-                    size_t needed_relay_machine_count) {
+                    size_t needed_relay_machine_count, bool has_gateways) {
   if (machines.hosts.size() != environment.machine_count ||
       machines.own_index >= machines.hosts.size()) {
     throw std::invalid_argument(fmt::format(
@@ -67,8 +88,9 @@ void check_machines(const Environment& environment, const Machines& machines,
   }
   if (needed_relay_machine_count > environment.relay_machine_count) {
     throw std::invalid_argument(
-        fmt::format("the sites need {} relay machines, but environment.relay_machine_count is {}",
-                    needed_relay_machine_count, environment.relay_machine_count));
+        fmt::format("the sites need {} relay machines, but environment.relay_machine_count is {}{}",
+                    needed_relay_machine_count, environment.relay_machine_count,
+                    has_gateways ? "; it includes the machines of gateways" : ""));
   }
   if (environment.directory_machine_count == 0 ||
       environment.relay_machine_count + environment.directory_machine_count >=
@@ -81,12 +103,17 @@ void check_machines(const Environment& environment, const Machines& machines,
 
 void assign_addresses(uint32_t loopback_block, ClusterLayout& layout) {
   const Machines& machines = layout.machines;
-  std::vector<uint16_t> next_ports(machines.get_count(), machines.first_port);
+  std::vector<size_t> next_ports(machines.get_count(), machines.first_port);
   uint32_t loopback = loopback_block + 1;
   // Returns an address that other machines reach.
-  const auto allocate_address = [&](size_t machine, uint16_t loopback_port) {
+  const auto allocate_address = [&](size_t machine, uint16_t loopback_port, size_t port_count = 1) {
     if (!machines.is_distributed()) return SocketAddress::from_ipv4(loopback, loopback_port);
-    return SocketAddress::from_ipv4(machines.hosts[machine], next_ports[machine]++);
+    if ((next_ports[machine] += port_count) > UINT16_MAX) {
+      throw std::invalid_argument(
+          fmt::format("the nodes of machine {} need more ports than --first-port {} leaves",
+                      machine, machines.first_port));
+    }
+    return SocketAddress::from_ipv4(machines.hosts[machine], next_ports[machine] - port_count);
   };
   layout.monitor_address = allocate_address(layout.monitor_machine, kAdminPort);
   for (EndpointIndex index = 0; index < layout.nodes.size(); ++index) {
@@ -98,11 +125,49 @@ void assign_addresses(uint32_t loopback_block, ClusterLayout& layout) {
     node.peer_tunnel_address = allocate_address(node.machine, 0);
     node.peer_listen_address = SocketAddress::from_ipv4(loopback, kPeerListenPort);
     node.peer_advertised_address = SocketAddress::from_ipv4(loopback, kPeerAdvertisedPort);
+    if (node.role == NodeRole::kGateway) {
+      node.http_address = allocate_address(node.machine, kHttpPort);
+      node.first_mapping_address =
+          allocate_address(node.machine, kFirstMappingPort, kGatewayMappingCount);
+    }
     layout.node_by_client_address[node.client_address] = index;
   }
 }
 
 }  // namespace
+
+std::string get_name(NodeRole role) {
+  return std::array{"relay", "gateway", "directory"}[static_cast<size_t>(role)];
+}
+
+std::optional<EndpointIndex> ClusterLayout::find_node(const SocketAddress& address) const {
+  if (const auto node = node_by_client_address.find(address);
+      node != node_by_client_address.end()) {
+    return node->second;
+  }
+  for (EndpointIndex gateway = relay_count; gateway < server_count; ++gateway) {
+    const SocketAddress& first = nodes[gateway].first_mapping_address;
+    if (address >= first && address < first.with_port(first.port + kGatewayMappingCount)) {
+      return gateway;
+    }
+  }
+  return {};
+}
+
+SocketAddress ClusterLayout::get_alias_address(EndpointIndex gateway, EndpointIndex node) const {
+  return nodes[node].peer_listen_address.with_port(kFirstAliasPort + gateway - relay_count);
+}
+
+std::vector<EndpointIndex> ClusterLayout::rank_gateways(const PlannedParticipant& plan) const {
+  std::vector<EndpointIndex> gateways(server_count - relay_count);
+  std::iota(gateways.begin(), gateways.end(), relay_count);
+  std::ranges::shuffle(gateways, emulation::FastRandom(plan.seed, kGatewayRandomStream));
+  std::ranges::stable_sort(gateways, {}, [&](EndpointIndex gateway) {
+    const size_t site = nodes[gateway].site;
+    return std::tuple(site != plan.site, site_delays[plan.site][site], site);
+  });
+  return gateways;
+}
 
 size_t count_local_nodes(const ClusterLayout& layout) {
   return std::ranges::count_if(layout.nodes,
@@ -112,11 +177,12 @@ size_t count_local_nodes(const ClusterLayout& layout) {
 ClusterLayout create_cluster_layout(const Scenario& scenario, const Machines& machines,
                                     uint32_t loopback_block, size_t participant_count) {
   ClusterLayout layout{.machines = machines};
-  const size_t relay_machine_count = add_relays(scenario, layout);
+  const size_t relay_machine_count = add_servers(scenario, layout);
   add_directories(scenario, participant_count, layout);
   if (machines.is_distributed()) {
     const Environment& environment = scenario.environment;
-    check_machines(environment, machines, relay_machine_count);
+    check_machines(environment, machines, relay_machine_count,
+                   layout.server_count > layout.relay_count);
     layout.monitor_machine = environment.relay_machine_count;
     layout.first_participant_machine =
         environment.relay_machine_count + environment.directory_machine_count;

@@ -8,7 +8,7 @@
 
 #include "base/socket_address.h"
 #include "base/time.h"
-#include "lab/scenario/scenario.h"
+#include "lab/scenario/workload.h"
 
 namespace listcast::lab {
 
@@ -27,19 +27,35 @@ struct Machines {
   size_t get_count() const { return is_distributed() ? hosts.size() : 1; }
 };
 
+// In the order of ClusterLayout::nodes.
+enum class NodeRole : uint8_t { kRelay, kGateway, kDirectory };
+
+// The subcommand of `listcast` that runs the node.
+std::string get_name(NodeRole role);
+
+// How many of a gateway's client sockets the proxy maps at a time.
+inline constexpr uint16_t kGatewayMappingCount = 512;
+
 struct NodeLayout {
   std::string name;
-  bool is_relay = true;
+  NodeRole role = NodeRole::kRelay;
   size_t site = 0;
+  // Into Machines::hosts.
   size_t machine = 0;
-  // Relays with equal values form one `relay_machine` target.
-  size_t relay_machine = 0;
+  // Relays and gateways with equal values fail together as one `relay_machine` target.
+  size_t failure_domain = 0;
+  // A gateway's is for WebRTC.
   SocketAddress client_address;
   SocketAddress admin_address;
-  // The node binds the listen address. The proxy binds the other two.
+  // Not of a gateway. The node binds the listen address. The proxy binds the other two.
   SocketAddress peer_listen_address;
   SocketAddress peer_advertised_address;
   SocketAddress peer_tunnel_address;
+  // Only of a gateway. Others see its client sockets at kGatewayMappingCount ports from the second.
+  SocketAddress http_address;
+  SocketAddress first_mapping_address;
+
+  std::string get_url() const { return "http://" + http_address.to_string(); }
 };
 
 // Where the nodes of a scenario run. Every machine derives the same names, machines and
@@ -49,11 +65,19 @@ struct ClusterLayout {
   EndpointIndex get_participant_endpoint(uint32_t participant) const {
     return nodes.size() + participant;
   }
+  // Returns the node that has `address` as its client address, or as one of its mappings.
+  std::optional<EndpointIndex> find_node(const SocketAddress& address) const;
+  // Returns the address at which the proxy takes the datagrams of `gateway` for `node`.
+  SocketAddress get_alias_address(EndpointIndex gateway, EndpointIndex node) const;
+  // Returns the gateways by their distance from `plan`, and in a seeded order within a site.
+  std::vector<EndpointIndex> rank_gateways(const PlannedParticipant& plan) const;
 
   Machines machines;
-  // Relays come first. A relay's identifier in the cluster file is its index plus 1.
+  // Relays come first, then gateways. A relay's identifier in the cluster file is its index plus 1.
   std::vector<NodeLayout> nodes;
   size_t relay_count = 0;
+  // The relays and gateways, which carry the media.
+  size_t server_count = 0;
   absl::flat_hash_map<SocketAddress, EndpointIndex> node_by_client_address;
   size_t monitor_machine = 0;
   SocketAddress monitor_address;

@@ -13,18 +13,23 @@ constexpr uint32_t kLoopbackPrefix = 0x7f800000;
 constexpr uint32_t kSlotBitCount = 20;
 constexpr uint32_t kSlotMask = (1 << kSlotBitCount) - 1;
 constexpr uint32_t kAddressesPerSlot = 8;
-constexpr uint32_t kPortsPerSlot = 3;
+// A browser has a port for each connection.
+constexpr uint32_t kPortsPerSdkSlot = 3;
+constexpr uint32_t kPortsPerBrowserSlot = 6;
 
 }  // namespace
 
 ParticipantAddresses::ParticipantAddresses(const ClusterLayout& layout, size_t capacity)
-    : layout_(layout), machines_(layout.machines.get_count()) {
+    : layout_(layout),
+      ports_per_slot_(layout.server_count > layout.relay_count ? kPortsPerBrowserSlot
+                                                               : kPortsPerSdkSlot),
+      machines_(layout.machines.get_count()) {
   if (capacity > kSlotMask && !layout.machines.is_distributed()) {
     throw std::invalid_argument(fmt::format(
         "the scenario needs up to {} participants; one machine holds {}", capacity, kSlotMask));
   }
   if (layout.machines.is_distributed()) {
-    capacity = std::min<size_t>(capacity, (65536 - layout.machines.first_port) / kPortsPerSlot);
+    capacity = std::min<size_t>(capacity, (65536 - layout.machines.first_port) / ports_per_slot_);
   }
   for (size_t i = layout.first_participant_machine; i < machines_.size(); ++i) {
     machines_[i].locations.resize(capacity);
@@ -53,7 +58,7 @@ SocketAddress ParticipantAddresses::get_address(ParticipantSlot slot, uint32_t a
   if (machines.is_distributed()) {
     return SocketAddress::from_ipv4(
         machines.hosts[slot.machine],
-        machines.first_port + slot.index * kPortsPerSlot + port_change_count % kPortsPerSlot);
+        machines.first_port + slot.index * ports_per_slot_ + port_change_count % ports_per_slot_);
   }
   return SocketAddress::from_ipv4(
       kLoopbackPrefix | (address_change_count % kAddressesPerSlot) << kSlotBitCount | slot.index,
@@ -69,7 +74,7 @@ std::optional<ParticipantSlot> ParticipantAddresses::find_slot(const SocketAddre
   }
   const auto host = machine_by_host_.find(ipv4);
   if (host == machine_by_host_.end() || address.port < machines.first_port) return {};
-  return ParticipantSlot{host->second, (address.port - machines.first_port) / kPortsPerSlot};
+  return ParticipantSlot{host->second, (address.port - machines.first_port) / ports_per_slot_};
 }
 
 std::optional<ParticipantLocation> ParticipantAddresses::find_participant(

@@ -48,6 +48,8 @@ class ParticipantAddresses {
   };
 
   const ClusterLayout& layout_;
+  // With several machines.
+  uint32_t ports_per_slot_;
   std::vector<Machine> machines_;
   absl::flat_hash_map<uint32_t, size_t> machine_by_host_;
 };

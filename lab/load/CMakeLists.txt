@@ -1,2 +1,2 @@
-listcast_add_library(lab_load listcast_lab_network listcast_lab_history listcast_client listcast_auth
+listcast_add_library(lab_load listcast_lab_browser listcast_lab_network listcast_lab_history listcast_client listcast_auth
   listcast_topology)

@@ -3,38 +3,22 @@
 #include <functional>
 #include <utility>
 
-#include "auth/token.h"
 #include "lab/load/identity.h"
 #include "lab/load/payload.h"
+#include "rtp/rtcp.h"
 
 namespace listcast::lab {
 namespace {
 
-// Outlasts any run.
-constexpr auto kTokenLifetime = 24h;
-// An application's pause before it repeats a refused request. The delay is drawn from [1x, 2x].
-constexpr Duration kRetryDelay = 250ms;
 // Bounds the number of events while media arrives from two relays at once.
 constexpr Duration kMinDownlinkChangeInterval = 50ms;
-// Separates the media draws from those of the two home link directions.
-constexpr uint64_t kMediaRandomStream = 2;
 
 client::ClientOptions create_client_options(const MachineContext& machine,
-                                            const PlannedParticipant& plan,
-                                            const CallReference& call) {
-  const auth::TokenClaims claims{.call = call.name,
-                                 .identity = format_identity(plan.index),
-                                 .expiry = machine.platform.read_wall_clock() + kTokenLifetime};
-  client::ClientOptions options{machine.topology, auth::create_token(machine.token_key, claims),
+                                            const PlannedParticipant& plan, std::string token) {
+  client::ClientOptions options{machine.topology, std::move(token),
                                 machine.scenario.sites[plan.site].name};
   if (machine.duplicates_audio) options.audio_duplication = AudioDuplication::kAlways;
   return options;
-}
-
-uint32_t get_send_flags(const MediaPacket& packet) {
-  return (packet.is_video ? history::kSendIsVideo : 0) |
-         (packet.flags.is_keyframe ? history::kSendIsKeyframe : 0) |
-         (packet.flags.is_end_of_frame ? history::kSendIsEndOfFrame : 0);
 }
 
 history::Result to_history_result(RequestOutcome outcome) {
@@ -47,12 +31,10 @@ history::Result to_history_result(RequestOutcome outcome) {
 
 CallClient::CallClient(ThreadContext& context, const PlannedParticipant& plan,
                        const CallReference& call, DatagramSink& sink)
-    : context_(context),
-      participant_(plan.index),
-      call_index_(call.index),
-      profile_(context.machine.scenario.media[plan.media_profile]),
-      core_(create_client_options(context.machine, plan, call), sink, context.random),
-      source_(profile_, plan.frame_phase, emulation::FastRandom(plan.seed, kMediaRandomStream)) {
+    : Client(context, plan, call),
+      core_(create_client_options(context.machine, plan,
+                                  create_token(context.machine, plan.index, call)),
+            sink, context.random) {
   if (profile_.audio) {
     track_ids_[0] = core_.publish_track(context.now, {TrackKind::kAudio, "opus"}).track_id;
   }
@@ -62,13 +44,11 @@ CallClient::CallClient(ThreadContext& context, const PlannedParticipant& plan,
 }
 
 void CallClient::join_call() {
-  const Machines& machines = context_.machine.layout.machines;
-  incarnation_ = context_.machine.incarnation_count++ * machines.get_count() + machines.own_index;
-  context_.events.record_event(history::Incarnation{incarnation_, participant_, call_index_});
-  should_be_member_ = true;
-  highest_member_id_ = 0;
-  // An encoder starts with a keyframe. The initial calls are modeled as already in progress.
-  if (context_.is_media_running) source_.request_keyframe(KeyframeCause::kJoin);
+  begin_incarnation();
+  if (has_webrtc_participants(context_.machine.scenario)) {
+    rtp_ = std::make_unique<RtpState>(
+        RtpState{.deliveries = {context_.media, call_index_, incarnation_}});
+  }
   request_join();
 }
 
@@ -104,9 +84,7 @@ void CallClient::join_source(uint32_t source_participant) {
 
 void CallClient::record_request(RequestId request_id, history::RequestKind kind, uint32_t source) {
   sources_.record_request(kind, source);
-  pending_requests_[request_id] = {incarnation_, ++request_count_, kind};
-  context_.events.record_event(
-      history::Request{to_event_time(context_.now), request_count_, incarnation_, kind, source});
+  pending_requests_[request_id] = {incarnation_, record_new_request(kind, source), kind};
 }
 
 void CallClient::on_request_completed(const RequestResult& result) {
@@ -136,11 +114,6 @@ void CallClient::on_request_completed(const RequestResult& result) {
   update_media();
 }
 
-void CallClient::schedule_retry() {
-  retry_time_ = std::min(
-      retry_time_, context_.now + context_.random.draw_duration(kRetryDelay, 2 * kRetryDelay));
-}
-
 void CallClient::retry_requests() {
   retry_time_ = kNever;
   // The leave of an earlier incarnation may still be pending.
@@ -155,22 +128,19 @@ void CallClient::retry_requests() {
 }
 
 void CallClient::on_roster_changed(const RosterInfo& roster) {
-  history::Roster event{to_event_time(context_.now), incarnation_, roster.call_id, roster.version};
+  std::vector<history::RosterMember> members;
   for (const MemberInfo& member : roster.members) {
-    history::RosterMember& entry = event.members.emplace_back();
+    history::RosterMember& entry = members.emplace_back();
     entry.participant = parse_identity(member.identity);
     entry.member = member.member_id;
     for (const std::string& identity : member.source_filter.identities) {
       entry.excluded_sources.push_back(parse_identity(identity));
     }
-    // Member identifiers increase, so a new highest one is a join.
-    if (member.member_id <= highest_member_id_) continue;
-    highest_member_id_ = member.member_id;
-    if (context_.is_media_running && profile_.video && profile_.video->keyframe_on_join) {
-      source_.request_keyframe(KeyframeCause::kJoin);
+    if (rtp_ && context_.machine.uses_webrtc(entry.participant)) {
+      rtp_->webrtc_member_ids.insert(member.member_id);
     }
   }
-  context_.events.record_event(std::move(event));
+  record_roster(roster.call_id, roster.version, std::move(members));
 }
 
 void CallClient::on_removed(RemovalReason reason) {
@@ -179,13 +149,34 @@ void CallClient::on_removed(RemovalReason reason) {
   if (should_be_member_ && reason == RemovalReason::kRemoved) join_call();
 }
 
+void CallClient::record_delivery(const PacketView& packet) {
+  const int64_t time_ns = context_.to_record_time(context_.now);
+  const uint32_t sender = parse_identity(packet.sender_identity);
+  const auto record_packet = [&](size_t size, bool is_valid) {
+    context_.media.record_delivery(time_ns, incarnation_, packet.sender_id, packet.track_id,
+                                   packet.sequence, size, is_valid);
+  };
+  if (!rtp_) {
+    return record_packet(
+        packet.payload.size(),
+        verify_payload({call_index_, sender, packet.sender_id, packet.track_id, packet.sequence},
+                       packet.payload));
+  }
+  const bool is_from_browser = rtp_->webrtc_member_ids.contains(packet.sender_id);
+  // A gateway passes sender reports on.
+  if (is_from_browser && rtp::parse_rtcp(packet.payload)) return;
+  browser::ReceivedPacket media = browser::depacketize_media(
+      rtp::parse_packet(packet.payload).value_or(rtp::Packet{}), packet.kind == TrackKind::kVideo);
+  media.sender_member_id = packet.sender_id;
+  if (is_from_browser) return rtp_->deliveries.record_packet(time_ns, media);
+  const std::optional<MediaLabel> label = verify_labeled_data(call_index_, media.data);
+  record_packet(get_payload_size(media),
+                label && label->participant == sender && label->member == packet.sender_id &&
+                    label->track == packet.track_id && label->sequence == packet.sequence);
+}
+
 void CallClient::on_packet(const PacketView& packet) {
-  const bool is_valid = verify_payload({call_index_, parse_identity(packet.sender_identity),
-                                        packet.sender_id, packet.track_id, packet.sequence},
-                                       packet.payload);
-  context_.media.record_delivery(context_.to_record_time(context_.now), incarnation_,
-                                 packet.sender_id, packet.track_id, packet.sequence,
-                                 packet.payload.size(), is_valid);
+  record_delivery(packet);
   if (context_.current_source == kNoEndpoint) return;
   const bool is_from_relay = context_.current_source < context_.machine.layout.relay_count;
   const EndpointIndex relay = is_from_relay ? context_.current_source : kNoEndpoint;
@@ -197,13 +188,13 @@ void CallClient::on_packet(const PacketView& packet) {
 }
 
 void CallClient::on_gap(const Gap& gap) {
+  if (rtp_ && rtp_->webrtc_member_ids.contains(gap.sender_id)) return;
   context_.media.record_gap(context_.to_record_time(context_.now), incarnation_, gap.sender_id,
                             gap.track_id, gap.first_sequence, gap.count);
 }
 
 void CallClient::on_keyframe_request(uint8_t /*track_id*/) {
-  context_.events.record_event(history::KeyframeRequest{to_event_time(context_.now), incarnation_});
-  source_.request_keyframe(KeyframeCause::kReceiverRequest);
+  answer_keyframe_request();
 }
 
 void CallClient::on_target_bit_rate(uint64_t bits_per_second) {
@@ -222,40 +213,38 @@ void CallClient::update_media() {
     member_id_ = member_id;
     next_sequences_ = {};
   }
-  if (!member_id_ || !context_.is_media_running) {
-    source_.stop_source();
-  } else if (source_.get_next_time() == kNever) {
-    source_.start_source(context_.origin, context_.now);
-  }
-}
-
-void CallClient::skip_missed_media() {
-  source_.stop_source();
-  update_media();
+  set_sending(member_id_.has_value());
 }
 
 void CallClient::send_due_media() {
-  std::array<uint8_t, kMaxPayloadBytes> buffer;
-  const int64_t time_ns = context_.to_record_time(context_.now);
   while (member_id_ && source_.get_next_time() <= context_.now) {
     context_.thread.record_lateness(context_.now - source_.get_next_time());
-    const MediaPacket packet = source_.take_packet();
-    const uint8_t track = track_ids_[packet.is_video];
-    uint64_t& sequence = next_sequences_[packet.is_video];
-    const MutableBytes payload(buffer.data(), std::min(packet.size, buffer.size()));
-    fill_payload({call_index_, participant_, *member_id_, track, sequence}, payload);
-    const SendResult result = packet.size > buffer.size()
-                                  ? SendResult{ErrorCode::kPayloadTooLarge}
-                                  : core_.send(context_.now, track, payload, packet.flags);
-    const bool is_rejected = result.error != ErrorCode::kOk;
-    context_.media.record_send(
-        time_ns, incarnation_, track,
-        get_send_flags(packet) | (is_rejected ? history::kSendIsRejected : 0),
-        is_rejected ? 0 : result.sequence, packet.size);
-    if (is_rejected) continue;
-    sequence = result.sequence + 1;
-    if (used_relays_[1] != kNoEndpoint) context_.node_loads[used_relays_[1]].increment();
+    send_packet(source_.take_packet(), *member_id_);
   }
+}
+
+void CallClient::send_packet(const MediaPacket& packet, uint32_t member_id) {
+  const uint8_t track = track_ids_[packet.is_video];
+  uint64_t& sequence = next_sequences_[packet.is_video];
+  if (packet.size > kMaxPayloadBytes) return record_send(packet, track, {}, packet.size);
+  Bytes& payload = context_.payload_buffer;
+  size_t size = packet.size;
+  if (rtp_) {
+    const browser::MediaPacket media = create_labeled_packet(
+        call_index_, {participant_, member_id, static_cast<uint32_t>(sequence), track}, packet,
+        payload);
+    size = get_payload_size(media);
+    payload =
+        rtp::encode_packet(rtp_->packetizers[packet.is_video].packetize_media(context_.now, media));
+  } else {
+    payload.resize(size);
+    fill_payload({call_index_, participant_, member_id, track, sequence}, payload);
+  }
+  const SendResult result = core_.send(context_.now, track, payload, packet.flags);
+  if (result.error != ErrorCode::kOk) return record_send(packet, track, {}, size);
+  record_send(packet, track, result.sequence, size);
+  sequence = result.sequence + 1;
+  if (used_relays_[1] != kNoEndpoint) context_.node_loads[used_relays_[1]].increment();
 }
 
 void CallClient::handle_datagram(Datagram& datagram) {
@@ -273,7 +262,7 @@ void CallClient::handle_timeout() {
   const uint16_t primary = core_.get_relays().primary.value_or(0);
   const EndpointIndex relay = primary == 0 ? kNoEndpoint : primary - 1;
   if (relay == used_relays_[1]) return;
-  context_.machine.primary_relays[participant_] = primary;
+  context_.machine.attachments[participant_] = primary;
   record_relay_use(/*is_uplink=*/true, relay);
 }
 

@@ -3,49 +3,41 @@
 #include <map>
 
 #include "client/client_core.h"
-#include "lab/load/load_context.h"
-#include "lab/load/media_source.h"
+#include "lab/load/client.h"
 #include "lab/load/source_selection.h"
-#include "lab/scenario/workload.h"
 
 namespace listcast::lab {
 
-struct CallReference {
-  uint32_t index = 0;
-  std::string name;
-};
-
-// The application around one client core: it submits media, verifies what it receives, retries
-// refused requests, and records all of it. Every function uses ThreadContext::now.
-class CallClient final : private Listener {
+// A client that uses the SDK's core.
+class CallClient final : public Client, private Listener {
  public:
   CallClient(ThreadContext& context, const PlannedParticipant& plan, const CallReference& call,
              DatagramSink& sink);
 
-  uint32_t get_call_index() const { return call_index_; }
-
-  // Begins a new incarnation.
-  void join_call();
-  void leave_call();
-  void repeat_join();
-  void read_membership();
-  void leave_source(uint32_t source_participant);
-  void join_source(uint32_t source_participant);
-
-  // Starts or stops the media source, according to the membership and ThreadContext.
-  void update_media();
-  // Discards the frames that were due while the participant was paused.
-  void skip_missed_media();
-
-  void handle_datagram(Datagram& datagram);
-  void handle_timeout();
-  TimePoint get_next_deadline() const;
+  void join_call() override;
+  void leave_call() override;
+  void repeat_join() override;
+  void read_membership() override;
+  void leave_source(uint32_t source_participant) override;
+  void join_source(uint32_t source_participant) override;
+  void update_media() override;
+  void handle_datagram(Datagram& datagram) override;
+  void handle_timeout() override;
+  TimePoint get_next_deadline() const override;
 
  private:
   struct RecordedRequest {
     uint32_t incarnation = 0;
     uint64_t number = 0;
     history::RequestKind kind = history::RequestKind::kJoin;
+  };
+
+  struct RtpState {
+    // Indexed by MediaPacket::is_video.
+    std::array<browser::Packetizer, 2> packetizers{browser::Packetizer(1), browser::Packetizer(2)};
+    LabeledDeliveries deliveries;
+    // The SDK's sequence numbers and gaps do not describe what these members have submitted.
+    std::set<uint32_t> webrtc_member_ids;
   };
 
   void on_request_completed(const RequestResult& result) override;
@@ -58,26 +50,17 @@ class CallClient final : private Listener {
 
   void record_request(RequestId request_id, history::RequestKind kind, uint32_t source = 0);
   void request_join();
-  void schedule_retry();
   void retry_requests();
+  void record_delivery(const PacketView& packet);
   void send_due_media();
+  void send_packet(const MediaPacket& packet, uint32_t member_id);
   void record_relay_use(bool is_uplink, EndpointIndex relay);
 
-  ThreadContext& context_;
-  uint32_t participant_;
-  uint32_t call_index_;
-  const MediaProfile& profile_;
   client::ClientCore core_;
-  MediaSource source_;
 
-  uint32_t incarnation_ = 0;
-  uint64_t request_count_ = 0;
   std::map<RequestId, RecordedRequest> pending_requests_;
   std::vector<RecordedRequest> refused_reads_;
   SourceSelection sources_;
-  TimePoint retry_time_ = kNever;
-  bool should_be_member_ = false;
-  uint32_t highest_member_id_ = 0;
 
   // Indexed by MediaPacket::is_video.
   std::array<uint8_t, 2> track_ids_{};
@@ -88,6 +71,8 @@ class CallClient final : private Listener {
   // Indexed by RelayUse::is_uplink.
   std::array<EndpointIndex, 2> used_relays_{kNoEndpoint, kNoEndpoint};
   TimePoint next_downlink_change_time_;
+  // Null unless the scenario has WebRTC participants.
+  std::unique_ptr<RtpState> rtp_;
 };
 
 }  // namespace listcast::lab

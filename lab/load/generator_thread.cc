@@ -61,6 +61,9 @@ void GeneratorThread::add_participant(const PlannedParticipant& plan, Participan
     participants_by_slot_.resize(slot.index + 1);
     participants_by_slot_[slot.index] =
         &participants_.emplace_back(context_, plan, slot, participants_.size(), link);
+    if (!plan.uses_webrtc) return;
+    participants_.back().start_browser(
+        [this, slot] { command_participant(slot, &Participant::handle_timeout); });
   });
 }
 

@@ -35,16 +35,39 @@ HomeNetwork::HomeNetwork(ThreadContext& context, const PlannedParticipant& plan,
       has_media_(has_media),
       uplink_{link.get_link(Direction::kUp)},
       downlink_{link.get_link(Direction::kDown)},
-      nat_(context.machine.scenario.home_links.classes[plan.home_link_class].nat_filtering,
-           from_seconds(context.machine.scenario.home_links.nat_mapping_timeout_s)) {
+      link_class_(plan.home_link_class) {
   link.users.push_back(this);
   if (user_index_ > 0) {
     context.events.record_event(history::SharedLink{participant_, link.users[0]->participant_});
   }
-  bind_address();
+  if (!plan.uses_webrtc) add_mapping(0);
 }
 
-void HomeNetwork::bind_address() {
+void HomeNetwork::add_mapping(uint16_t local_port) {
+  const HomeLinks& links = context_.machine.scenario.home_links;
+  const Nat nat(links.classes[link_class_].nat_filtering,
+                from_seconds(links.nat_mapping_timeout_s));
+  bind_address(mappings_.emplace_back(Mapping{.nat = nat, .local_port = local_port}));
+}
+
+HomeNetwork::Mapping* HomeNetwork::find_mapping(uint16_t local_port) {
+  const auto mapping = std::ranges::find(mappings_, local_port, &Mapping::local_port);
+  return mapping == mappings_.end() ? nullptr : &*mapping;
+}
+
+uint16_t HomeNetwork::open_port() {
+  mappings_.erase(std::ranges::remove(mappings_, -1, &Mapping::descriptor).begin(),
+                  mappings_.end());
+  add_mapping(++last_local_port_);
+  return last_local_port_;
+}
+
+void HomeNetwork::close_port(uint16_t local_port) {
+  find_mapping(local_port)->is_open = false;
+}
+
+// Takes the participant's next public address that no other open port has.
+void HomeNetwork::bind_address(Mapping& mapping) {
   const SocketAddress address =
       context_.machine.addresses.get_address(slot_, address_change_count_, port_change_count_);
   OpenSocket socket;
@@ -56,22 +79,30 @@ void HomeNetwork::bind_address() {
   } else {
     socket = own_sockets_.emplace_back(context_.thread.get_sockets().open_socket(address, 0));
   }
-  public_address_ = address.with_port(socket.port);
-  descriptor_ = socket.descriptor;
+  ++port_change_count_;
+  const SocketAddress public_address = address.with_port(socket.port);
+  for (Mapping& other : mappings_) {
+    if (&other == &mapping || other.public_address != public_address) continue;
+    if (other.is_open) return bind_address(mapping);
+    other.public_address = {};
+    other.descriptor = -1;
+  }
+  mapping.nat.remove_mapping();
+  mapping.public_address = public_address;
+  mapping.descriptor = socket.descriptor;
 }
 
 void HomeNetwork::rebind_nat(bool changes_address) {
   address_change_count_ += changes_address;
-  ++port_change_count_;
-  nat_.remove_mapping();
-  bind_address();
+  for (Mapping& mapping : mappings_) {
+    if (mapping.is_open) bind_address(mapping);
+  }
 }
 
 std::optional<HomeNetwork::Remote> HomeNetwork::find_remote(const SocketAddress& address) const {
   const ClusterLayout& layout = context_.machine.layout;
-  if (const auto node = layout.node_by_client_address.find(address);
-      node != layout.node_by_client_address.end()) {
-    return Remote{node->second, layout.nodes[node->second].site};
+  if (const std::optional<EndpointIndex> node = layout.find_node(address)) {
+    return Remote{*node, layout.nodes[*node].site};
   }
   const auto location = context_.machine.addresses.find_participant(address);
   if (!location) return {};
@@ -82,26 +113,30 @@ Duration HomeNetwork::get_site_delay(size_t source_site, size_t destination_site
   return context_.machine.layout.site_delays[source_site][destination_site];
 }
 
-void HomeNetwork::send_datagram_batch(const SocketAddress& destination, ByteView batch,
-                                      size_t datagram_size) {
+void HomeNetwork::send_from_port(uint16_t local_port, const SocketAddress& destination,
+                                 ByteView batch, size_t datagram_size) {
   // Only the scenario's nodes and participants exist; nothing else is ever sent to.
   const std::optional<Remote> remote = find_remote(destination);
   if (!remote) return;
   const ClusterLayout& layout = context_.machine.layout;
   const TimePoint now = context_.now;
-  if (nat_.has_expired(now)) rebind_nat(/*changes_address=*/false);
-  nat_.record_outbound(now, destination);
+  Mapping& mapping = *find_mapping(local_port);
+  if (mapping.nat.has_expired(now)) bind_address(mapping);
+  mapping.nat.record_outbound(now, destination);
   const bool is_directory =
-      remote->endpoint >= layout.relay_count && remote->endpoint < layout.nodes.size();
+      remote->endpoint >= layout.server_count && remote->endpoint < layout.nodes.size();
 
   split_datagram_batch(batch, datagram_size, [&](ByteView bytes) {
     ++uplink_.packet_count;
     ++context_.sent_datagram_count;
     context_.directory_request_count += is_directory;
     if (context_.machine.records_uplink_bytes) count_offered_bytes(uplink_, now, bytes.size());
-    uplink_.link.send_packet(
-        now, {{}, destination, bytes, encode_tag(remote->endpoint, remote->site, user_index_)},
-        std::bind_front(&HomeNetwork::leave_uplink, this));
+    uplink_.link.send_packet(now,
+                             {{.port = local_port},
+                              destination,
+                              bytes,
+                              encode_tag(remote->endpoint, remote->site, user_index_)},
+                             std::bind_front(&HomeNetwork::leave_uplink, this));
   });
 }
 
@@ -118,11 +153,13 @@ void HomeNetwork::leave_uplink(const emulation::Packet& packet,
   if (!exit_time || !added_delay || packet.bytes.size() > kMaxDatagramSize) {
     return count_drop(uplink_, context_.now, packet.bytes.size());
   }
+  const Mapping* mapping = find_mapping(packet.source.port);
+  if (mapping == nullptr || mapping->descriptor < 0) return;
   Datagram& datagram = context_.thread.get_delay_line().add_datagram(
       *exit_time + *added_delay + get_site_delay(site_, remote.site), packet.bytes);
   datagram.stage = Datagram::Stage::kBeforeSocket;
-  datagram.descriptor = descriptor_;
-  datagram.source = public_address_;
+  datagram.descriptor = mapping->descriptor;
+  datagram.source = mapping->public_address;
   datagram.destination = packet.destination;
 }
 
@@ -176,14 +213,17 @@ void HomeNetwork::handle_arrived_datagram(Datagram& datagram) {
 void HomeNetwork::enter_downlink(TimePoint time, const SocketAddress& source,
                                  EndpointIndex source_endpoint, const SocketAddress& destination,
                                  ByteView bytes) {
-  const bool is_admitted = destination == public_address_ && nat_.admits_inbound(time, source);
+  const auto mapping = std::ranges::find(mappings_, destination, &Mapping::public_address);
+  const bool is_admitted = mapping != mappings_.end() && mapping->nat.admits_inbound(time, source);
   // Refusing a peer's NAT traversal attempt is not loss on the downlink.
   if (!is_admitted && source_endpoint >= context_.machine.layout.nodes.size()) return;
   ++downlink_.packet_count;
   if (!is_admitted) return count_drop(downlink_, time, bytes.size());
   if (context_.machine.records_downlink_bytes) count_offered_bytes(downlink_, time, bytes.size());
-  downlink_.link.send_packet(time, {source, {}, bytes, encode_tag(source_endpoint, 0, user_index_)},
-                             std::bind_front(&HomeNetwork::leave_downlink, this, time));
+  downlink_.link.send_packet(
+      time,
+      {source, {.port = mapping->local_port}, bytes, encode_tag(source_endpoint, 0, user_index_)},
+      std::bind_front(&HomeNetwork::leave_downlink, this, time));
 }
 
 void HomeNetwork::leave_downlink(TimePoint now, const emulation::Packet& packet,
@@ -197,6 +237,7 @@ void HomeNetwork::leave_downlink(TimePoint now, const emulation::Packet& packet,
   datagram.stage = Datagram::Stage::kBeforeParticipant;
   datagram.owner_index = owner_index_;
   datagram.source = packet.source;
+  datagram.destination = packet.destination;
   datagram.source_endpoint = tag.remote_endpoint;
 }
 

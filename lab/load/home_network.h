@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include "base/datagram_sink.h"
 #include "lab/load/home_link.h"
 #include "lab/load/load_context.h"
@@ -19,8 +21,19 @@ class HomeNetwork final : public DatagramSink {
 
   bool has_media() const { return has_media_; }
 
+  // Sends from the local port 0, which an SDK participant has from the start.
   void send_datagram_batch(const SocketAddress& destination, ByteView batch,
-                           size_t datagram_size) override;
+                           size_t datagram_size) override {
+    send_from_port(0, destination, batch, datagram_size);
+  }
+
+  // Returns a new local port with a NAT mapping of its own. A datagram for the participant has its
+  // local port in Datagram::destination.
+  uint16_t open_port();
+  // Datagrams to the port still cross the home link, until another port takes its mapping.
+  void close_port(uint16_t local_port);
+  void send_from_port(uint16_t local_port, const SocketAddress& destination, ByteView batch,
+                      size_t datagram_size);
 
   void handle_received_datagram(const ReceivedDatagram& received);
   // Takes a datagram of the stage kBeforeHomeLink.
@@ -49,6 +62,14 @@ class HomeNetwork final : public DatagramSink {
     uint32_t dropped_count = 0;
     TimePoint last_drop_time;
   };
+  struct Mapping {
+    Nat nat;
+    SocketAddress public_address;
+    int descriptor = -1;
+    uint16_t local_port = 0;
+    bool is_open = true;
+  };
+
   struct Remote {
     EndpointIndex endpoint = kNoEndpoint;
     size_t site = 0;
@@ -56,7 +77,9 @@ class HomeNetwork final : public DatagramSink {
 
   std::optional<Remote> find_remote(const SocketAddress& address) const;
   Duration get_site_delay(size_t source_site, size_t destination_site) const;
-  void bind_address();
+  void add_mapping(uint16_t local_port);
+  Mapping* find_mapping(uint16_t local_port);
+  void bind_address(Mapping& mapping);
   void enter_downlink(TimePoint time, const SocketAddress& source, EndpointIndex source_endpoint,
                       const SocketAddress& destination, ByteView bytes);
   // These two pass the packet on for the user of the link that it belongs to.
@@ -79,11 +102,11 @@ class HomeNetwork final : public DatagramSink {
   bool has_media_;
   DirectionState uplink_;
   DirectionState downlink_;
-  Nat nat_;
+  size_t link_class_;
+  absl::InlinedVector<Mapping, 1> mappings_;
+  uint16_t last_local_port_ = 0;
   uint32_t address_change_count_ = 0;
   uint32_t port_change_count_ = 0;
-  SocketAddress public_address_;
-  int descriptor_ = -1;
   std::vector<OpenSocket> own_sockets_;
 
   TimePoint drop_sample_start_time_;

@@ -8,6 +8,7 @@
 
 #include "base/random.h"
 #include "cluster/cluster_keys.h"
+#include "http/async_client.h"
 #include "lab/layout/participant_addresses.h"
 #include "lab/load/event_recorder.h"
 #include "lab/network/counter.h"
@@ -20,6 +21,10 @@ namespace listcast::lab {
 inline constexpr EndpointIndex kNoEndpoint = std::numeric_limits<EndpointIndex>::max();
 
 struct MachineContext {
+  bool uses_webrtc(uint32_t participant) const {
+    return participant < webrtc_flags.size() && webrtc_flags[participant];
+  }
+
   Platform& platform;
   const Scenario& scenario;
   const ClusterLayout& layout;
@@ -29,8 +34,12 @@ struct MachineContext {
   bool duplicates_audio = false;
   bool records_uplink_bytes = false;
   bool records_downlink_bytes = false;
-  // By participant: the relay identifier that the SDK reports as primary, or 0.
-  std::vector<std::atomic<uint16_t>> primary_relays;
+  // By participant: 1 + the index of its primary relay or its active gateway, or 0.
+  std::vector<std::atomic<uint16_t>> attachments;
+  // By participant.
+  std::vector<std::atomic<bool>> webrtc_flags;
+  // By node: whether it was killed silently, so that the end of its TCP connections goes unnoticed.
+  std::vector<std::atomic<bool>> silent_nodes;
   std::atomic<uint32_t> incarnation_count{0};
 };
 
@@ -43,10 +52,13 @@ struct ThreadContext {
   EventRecorder events;
   history::MediaWriter media;
   SeededRandom random;
-  // By node: a relay's media packets, or a directory node's acknowledged changes.
+  // By node: a relay's or gateway's media packets, or a directory node's acknowledged changes.
   std::vector<Counter> node_loads;
   // Empty when each participant has its own socket.
   std::vector<OpenSocket> shared_sockets;
+  // For signaling. Its thread starts with the first connection.
+  http::AsyncClient http_client{{}};
+  Bytes payload_buffer;
   Counter saved_join_count;
   uint64_t directory_request_count = 0;  // Since its last sample.
   uint64_t sent_datagram_count = 0;

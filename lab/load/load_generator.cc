@@ -19,7 +19,9 @@ LoadGenerator::LoadGenerator(Platform& platform, const Scenario& scenario,
           std::ranges::count(scenario.expect, Metric::kUplinkOfferedLoadRatioMax,
                              &Expectation::metric) > 0,
           std::ranges::count(scenario.expect, Metric::kHomeLinkByteRatio, &Expectation::metric) > 0,
-          std::vector<std::atomic<uint16_t>>(participant_capacity)} {
+          std::vector<std::atomic<uint16_t>>(participant_capacity),
+          std::vector<std::atomic<bool>>(participant_capacity),
+          std::vector<std::atomic<bool>>(layout.nodes.size())} {
   for (size_t i = 0; i < options.thread_count; ++i) {
     threads_.push_back(std::make_unique<GeneratorThread>(context_, options, i));
   }
@@ -34,6 +36,7 @@ LoadGenerator::~LoadGenerator() {
 }
 
 void LoadGenerator::add_participant(const PlannedParticipant& plan) {
+  context_.webrtc_flags[plan.index] = plan.uses_webrtc;
   slots_.push_back(
       addresses_.assign_slot({plan.index, static_cast<uint32_t>(plan.site)}, plan.call));
   std::vector<uint32_t>& users =
@@ -112,10 +115,10 @@ uint32_t LoadGenerator::get_node_load(EndpointIndex node) const {
   return load;
 }
 
-std::optional<EndpointIndex> LoadGenerator::find_primary_relay(uint32_t participant) const {
-  const uint16_t relay_id = context_.primary_relays[participant];
-  if (relay_id == 0) return {};
-  return relay_id - 1;
+std::optional<EndpointIndex> LoadGenerator::find_attachment(uint32_t participant) const {
+  const uint16_t attachment = context_.attachments[participant];
+  if (attachment == 0) return {};
+  return attachment - 1;
 }
 
 }  // namespace listcast::lab

@@ -28,6 +28,9 @@ class LoadGenerator {
   void stop_media();
   // See GeneratorThread.
   void emulate_host_stall(Duration duration, double utilization);
+  void set_node_silent(EndpointIndex node, bool is_silent) {
+    context_.silent_nodes[node] = is_silent;
+  }
   // Stops the threads and completes their history files.
   void finish_run();
 
@@ -36,7 +39,8 @@ class LoadGenerator {
   uint32_t get_saved_join_count() const;
   // Returns a wrapping count of a relay's media packets or a directory node's acknowledged changes.
   uint32_t get_node_load(EndpointIndex node) const;
-  std::optional<EndpointIndex> find_primary_relay(uint32_t participant) const;
+  // Returns the primary relay of an SDK participant, or the active gateway of a WebRTC one.
+  std::optional<EndpointIndex> find_attachment(uint32_t participant) const;
 
  private:
   GeneratorThread& get_thread(uint32_t participant) const;

@@ -112,7 +112,8 @@ void MediaSource::begin_frame() {
 }
 
 MediaPacket MediaSource::take_video_packet() {
-  if (remaining_packet_count_ == 0) begin_frame();
+  const bool is_start_of_frame = remaining_packet_count_ == 0;
+  if (is_start_of_frame) begin_frame();
   const size_t size = (remaining_size_ - 1) / remaining_packet_count_ + 1;
   remaining_size_ -= size;
   --remaining_packet_count_;
@@ -120,7 +121,10 @@ MediaPacket MediaSource::take_video_packet() {
     pacer_time_ +=
         from_seconds(size / (video_bytes_per_second_ * *profile_.video->pacing_rate_multiple));
   }
-  return {true, size, {.is_keyframe = is_keyframe_, .is_end_of_frame = remaining_size_ == 0}};
+  return {true,
+          size,
+          {.is_keyframe = is_keyframe_, .is_end_of_frame = remaining_size_ == 0},
+          is_start_of_frame};
 }
 
 double estimate_packet_rate(const MediaProfile& profile) {

@@ -14,6 +14,7 @@ struct MediaPacket {
   bool is_video = false;
   size_t size = 0;
   PacketFlags flags;
+  bool is_start_of_frame = true;
 };
 
 enum class KeyframeCause : uint8_t { kJoin, kReceiverRequest };

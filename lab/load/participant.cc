@@ -2,6 +2,9 @@
 
 #include <utility>
 
+#include "lab/load/browser_client.h"
+#include "lab/load/call_client.h"
+
 namespace listcast::lab {
 namespace {
 
@@ -16,8 +19,13 @@ Participant::Participant(ThreadContext& context, const PlannedParticipant& plan,
       plan_(plan),
       network_(context, plan, slot, owner_index,
                estimate_packet_rate(context.machine.scenario.media[plan.media_profile]) > 0, link) {
-  context.events.record_event(
-      history::Participant{plan.index, plan.site, plan.media_profile, plan.home_link_class});
+  context.events.record_event(history::Participant{plan.index, plan.site, plan.media_profile,
+                                                   plan.home_link_class, plan.uses_webrtc});
+}
+
+void Participant::start_browser(std::function<void()> wake_participant) {
+  browser_network_ =
+      std::make_unique<BrowserNetwork>(context_, plan_, network_, std::move(wake_participant));
 }
 
 void Participant::join_call(const CallReference& call) {
@@ -25,7 +33,11 @@ void Participant::join_call(const CallReference& call) {
     deferred_operations_.emplace_back([this, call] { join_call(call); });
   if (state_ != State::kRunning) return;
   if (clients_.empty() || clients_.back()->get_call_index() != call.index) {
-    clients_.push_back(std::make_unique<CallClient>(context_, plan_, call, network_));
+    if (browser_network_) {
+      clients_.push_back(std::make_unique<BrowserClient>(context_, plan_, call, *browser_network_));
+    } else {
+      clients_.push_back(std::make_unique<CallClient>(context_, plan_, call, network_));
+    }
   }
   clients_.back()->join_call();
 }
@@ -55,6 +67,11 @@ void Participant::kill_process() {
   clients_.clear();
   deferred_operations_.clear();
   socket_buffer_.clear();
+}
+
+void Participant::kill_process_silently() {
+  if (browser_network_) browser_network_->silence_connections();
+  kill_process();
 }
 
 void Participant::restart_process() {
@@ -90,12 +107,14 @@ void Participant::handle_timeout() {
   }
   received_datagrams_.clear();
   network_.handle_timeout();
+  if (browser_network_) browser_network_->handle_timeout();
   if (state_ != State::kRunning) return;
   for (const auto& client : clients_) client->handle_timeout();
 }
 
 TimePoint Participant::get_next_deadline() const {
   TimePoint deadline = network_.get_next_deadline();
+  if (browser_network_) deadline = std::min(deadline, browser_network_->get_next_deadline());
   if (state_ != State::kRunning) return deadline;
   for (const auto& client : clients_) deadline = std::min(deadline, client->get_next_deadline());
   return deadline;

@@ -6,7 +6,8 @@
 #include <memory>
 #include <vector>
 
-#include "lab/load/call_client.h"
+#include "lab/load/browser_network.h"
+#include "lab/load/client.h"
 #include "lab/load/home_network.h"
 #include "link/timer_heap.h"
 
@@ -15,10 +16,14 @@ namespace listcast::lab {
 // One emulated client process with its home network. Every function uses ThreadContext::now.
 class Participant {
  public:
-  using Operation = std::function<void(CallClient&)>;
+  using Operation = std::function<void(Client&)>;
 
   Participant(ThreadContext& context, const PlannedParticipant& plan, ParticipantSlot slot,
               uint32_t owner_index, HomeLink& link);
+
+  // Required before a WebRTC participant joins. `wake_participant` is called from another thread,
+  // and makes this one run handle_timeout.
+  void start_browser(std::function<void()> wake_participant);
 
   // A paused participant runs these two once it resumes, and a killed one ignores them.
   void join_call(const CallReference& call);
@@ -28,6 +33,8 @@ class Participant {
   void pause_process();
   void resume_process();
   void kill_process();
+  // Its peers see no end of its TCP connections.
+  void kill_process_silently();
   // Starts again on a new port, as a member of no call.
   void restart_process();
 
@@ -52,9 +59,11 @@ class Participant {
   ThreadContext& context_;
   PlannedParticipant plan_;
   HomeNetwork network_;
+  // Null for an SDK participant.
+  std::unique_ptr<BrowserNetwork> browser_network_;
   State state_ = State::kRunning;
   // The clients of earlier calls remain, to finish their leaves and to expose late deliveries.
-  std::vector<std::unique_ptr<CallClient>> clients_;
+  std::vector<std::unique_ptr<Client>> clients_;
   std::vector<std::function<void()>> deferred_operations_;
   // What the kernel would hold for a paused process.
   std::vector<Datagram> socket_buffer_;

@@ -41,6 +41,17 @@ std::optional<Duration> LinkFaults::apply_rules(EndpointIndex source, EndpointIn
   return added_delay;
 }
 
+std::optional<Duration> LinkFaults::find_stream_delay(EndpointIndex source,
+                                                      EndpointIndex destination) const {
+  Duration added_delay{};
+  for (const auto& [rule, loss_models] : rules_) {
+    if (!rule->sources.contains(source) || !rule->destinations.contains(destination)) continue;
+    if (rule->loss_percent >= 100 && rule->min_packet_bytes == 0) return {};
+    added_delay += rule->added_delay;
+  }
+  return added_delay;
+}
+
 std::optional<TimePoint> LinkFaults::apply_bottleneck(TimePoint now, EndpointIndex source,
                                                       EndpointIndex destination, ByteView bytes) {
   const auto latest = std::find_if(rules_.rbegin(), rules_.rend(), [&](const ActiveRule& active) {

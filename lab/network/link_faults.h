@@ -52,6 +52,8 @@ class LinkFaults {
   // Returns the delay that the faults add to a datagram, or nothing if they drop it.
   std::optional<Duration> apply_rules(EndpointIndex source, EndpointIndex destination,
                                       size_t udp_payload_size);
+  // The same for a TCP stream, which repairs all but total loss.
+  std::optional<Duration> find_stream_delay(EndpointIndex source, EndpointIndex destination) const;
   // Returns when a datagram leaves the latest bottleneck on its path, or nothing if that drops it.
   // It never overtakes the datagrams that an earlier bottleneck still holds.
   std::optional<TimePoint> apply_bottleneck(TimePoint now, EndpointIndex source,

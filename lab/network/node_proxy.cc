@@ -3,19 +3,11 @@
 #include "lab/network/loss_detector.h"
 
 namespace listcast::lab {
-namespace {
-
-// The delay inside a site is typically 0.25 ms.
-constexpr Duration kPollInterval = 250us;
-// The smallest relay-to-relay datagram with an audio packet is larger; a feedback frame is smaller.
-constexpr size_t kMinMediaDatagramSize = 96;
-
-}  // namespace
 
 class NodeProxy::Worker final : public EmulatorThread {
  public:
   Worker(Platform& platform, NodeProxy& proxy, emulation::FastRandom random)
-      : EmulatorThread(platform, kPollInterval, /*uses_gro=*/true, random), proxy_(proxy) {}
+      : EmulatorThread(platform, kProxyPollInterval, /*uses_gro=*/true, random), proxy_(proxy) {}
 
   LossDetector loss_detector;
 
@@ -29,14 +21,26 @@ class NodeProxy::Worker final : public EmulatorThread {
 
 NodeProxy::NodeProxy(Platform& platform, const ClusterLayout& layout, size_t thread_count,
                      uint64_t seed)
-    : layout_(layout), counters_(layout.nodes.size() * layout.nodes.size()) {
+    : layout_(layout),
+      links_(layout),
+      gateways_by_port_(UINT16_MAX + 1),
+      gateway_nats_(layout.nodes.size()) {
   for (size_t i = 0; i < thread_count; ++i) {
     threads_.push_back(std::make_unique<Worker>(platform, *this, emulation::FastRandom(~seed, i)));
   }
   for (EndpointIndex index = 0; index < layout.nodes.size(); ++index) {
     const NodeLayout& node = layout.nodes[index];
     // All links to one node belong to one thread, which is the only writer of their counters.
-    Sockets& sockets = threads_[index % thread_count]->get_sockets();
+    EmulatorThread& thread = *threads_[index % thread_count];
+    if (node.role == NodeRole::kGateway) {
+      if (layout.is_local(node)) {
+        gateway_nats_[index] =
+            std::make_unique<GatewayNat>(layout, index, thread, links_, gateways_by_port_);
+      }
+      ports_.emplace_back();
+      continue;
+    }
+    Sockets& sockets = thread.get_sockets();
     Port port{index, layout.is_local(node), node.peer_listen_address, node.peer_advertised_address,
               node.peer_tunnel_address};
     const uint32_t tag = ports_.size();
@@ -62,39 +66,25 @@ std::vector<EmulatorThread*> NodeProxy::list_threads() const {
 }
 
 void NodeProxy::forward_datagram(Worker& thread, const ReceivedDatagram& received) {
+  if (const auto& nat = gateway_nats_[received.socket_tag]) return nat->forward_datagram(received);
   const auto entry = port_by_source_.find(received.source);
   if (entry == port_by_source_.end()) return;
   const Port& source = ports_[entry->second];
   const Port& destination = ports_[received.socket_tag];
-  const bool fits_mtu = received.bytes.size() <= kMaxDatagramSize;
-
   // The sender's machine emulates the link. The receiver's machine adds only its polling delay.
-  TimePoint due_time = received.arrival_time + kPollInterval;
-  const size_t link_index = destination.node * layout_.nodes.size() + source.node;
-  LinkCounters& counters = counters_[link_index];
+  std::optional<TimePoint> due_time = received.arrival_time + kProxyPollInterval;
+  const size_t link_index = links_.get_link_index(source.node, destination.node);
   if (source.is_local) {
-    counters.packet_count.increment();
-    counters.byte_count.increment(received.bytes.size() + emulation::kIpAndUdpHeaderSize);
-    if (received.bytes.size() >= kMinMediaDatagramSize) counters.media_count.increment();
-    LinkFaults& faults = thread.get_link_faults();
-    const std::optional<TimePoint> departure_time = faults.apply_bottleneck(
-        received.arrival_time, source.node, destination.node, received.bytes);
-    const std::optional<Duration> added_delay =
-        faults.apply_rules(source.node, destination.node, received.bytes.size());
-    if (!departure_time || !added_delay || !fits_mtu) {
-      counters.dropped_count.increment();
-      return;
-    }
     due_time =
-        *departure_time + *added_delay +
-        layout_.site_delays[layout_.nodes[source.node].site][layout_.nodes[destination.node].site];
-  } else if (!destination.is_local || !fits_mtu) {
+        links_.pass_datagram(thread.get_link_faults(), source.node, destination.node, received);
+  } else if (!destination.is_local || received.bytes.size() > kMaxDatagramSize) {
     return;
   } else if (thread.loss_detector.detect_loss(link_index, received.bytes)) {
-    counters.gap_count.increment();
+    links_.get_counters(link_index).gap_count.increment();
   }
+  if (!due_time) return;
 
-  Datagram& datagram = thread.get_delay_line().add_datagram(due_time, received.bytes);
+  Datagram& datagram = thread.get_delay_line().add_datagram(*due_time, received.bytes);
   datagram.stage = Datagram::Stage::kBeforeSocket;
   if (destination.is_local) {
     datagram.descriptor = source.advertised_descriptor;

@@ -6,34 +6,23 @@
 #include <vector>
 
 #include "lab/layout/cluster_layout.h"
-#include "lab/network/counter.h"
-#include "lab/network/emulator_thread.h"
+#include "lab/network/gateway_nat.h"
 
 namespace listcast::lab {
-
-struct LinkCounters {
-  Counter packet_count;
-  // Datagrams that are too large to hold only link-layer feedback.
-  Counter media_count;
-  Counter dropped_count;
-  // On the machine of the destination: how often datagrams from another machine were missing.
-  Counter gap_count;
-  // With IP and UDP headers.
-  Counter byte_count;
-};
 
 // Emulates the links between nodes. It binds every node's advertised peer address, and forwards to
 // the listen address from the sender's advertised address, so nodes cannot tell that it exists.
 // A datagram for another machine also crosses that machine's proxy, between two tunnel addresses.
+// Both directions of a gateway's links are emulated on its own machine, by a GatewayNat.
 class NodeProxy {
  public:
   NodeProxy(Platform& platform, const ClusterLayout& layout, size_t thread_count, uint64_t seed);
   ~NodeProxy();
 
   std::vector<EmulatorThread*> list_threads() const;
-  // Apart from gap_count, counts only on the machine of `source`.
+  // Apart from gap_count, counts only on the machine that emulates the link.
   const LinkCounters& get_counters(EndpointIndex source, EndpointIndex destination) const {
-    return counters_[destination * layout_.nodes.size() + source];
+    return links_.get_counters(links_.get_link_index(source, destination));
   }
 
  private:
@@ -55,7 +44,10 @@ class NodeProxy {
   const ClusterLayout& layout_;
   std::vector<Port> ports_;
   absl::flat_hash_map<SocketAddress, uint32_t> port_by_source_;
-  std::vector<LinkCounters> counters_;
+  NodeLinks links_;
+  GatewaysByPort gateways_by_port_;
+  // By node. Null for all but the gateways of this machine.
+  std::vector<std::unique_ptr<GatewayNat>> gateway_nats_;
   std::vector<std::unique_ptr<EmulatorThread>> threads_;
 };
 

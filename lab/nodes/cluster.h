@@ -53,8 +53,9 @@ class Cluster {
   virtual std::optional<std::string> find_unready_node() = 0;
   // Describes, once, each process that has exited although nothing killed it.
   virtual std::vector<std::string> detect_crashes() = 0;
-  // By relay: the datagrams that the sockets of its current process have dropped on this machine.
-  virtual std::vector<uint64_t> read_relay_drop_counts() const = 0;
+  // By relay and gateway: the datagrams that the sockets of its current process have dropped on
+  // this machine.
+  virtual std::vector<uint64_t> read_server_drop_counts() const = 0;
   // Returns how many packets the current process of `relay` reports as shed or expired, or nothing
   // if it does not answer. Thread-safe.
   virtual std::optional<uint64_t> fetch_discard_count(EndpointIndex /*relay*/) const { return {}; }

@@ -15,6 +15,7 @@ cluster::NodeAddress get_address(const ClusterLayout& layout,
   }
   if (request.port_kind == cluster::PortKind::kClient) return {node->client_address};
   if (request.port_kind == cluster::PortKind::kAdmin) return {node->admin_address};
+  if (request.port_kind == cluster::PortKind::kHttp) return {node->http_address};
   return {node->peer_advertised_address, node->peer_listen_address};
 }
 
@@ -27,13 +28,25 @@ cluster::GeneratedCluster generate_lab_cluster(const Scenario& scenario,
   cluster::ClusterSpec spec{.name = "lab", .monitor_count = 1, .relay = relay_config};
   spec.directory.replica_count = scenario.replica_sites.size();
   for (const Site& site : scenario.sites) {
-    spec.sites.push_back({site.name, site.region, static_cast<uint32_t>(site.relay_count)});
+    spec.sites.push_back({site.name, site.region, static_cast<uint32_t>(site.relay_count), 0,
+                          static_cast<uint32_t>(site.gateway_count)});
   }
   for (const NodeLayout& node : layout.nodes)
-    spec.sites[node.site].directory_count += !node.is_relay;
+    spec.sites[node.site].directory_count += node.role == NodeRole::kDirectory;
   return cluster::generate_cluster(
       spec, [&](const cluster::AddressRequest& request) { return get_address(layout, request); },
       random);
+}
+
+cluster::ClusterConfig create_gateway_view(cluster::ClusterConfig config,
+                                           const ClusterLayout& layout, EndpointIndex gateway) {
+  const auto use_alias = [&](auto& node) {
+    node.client_address = {layout.get_alias_address(
+        gateway, layout.node_by_client_address.at(node.client_address.advertised))};
+  };
+  std::ranges::for_each(config.relays, use_alias);
+  std::ranges::for_each(config.directories, use_alias);
+  return config;
 }
 
 }  // namespace listcast::lab

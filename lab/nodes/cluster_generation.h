@@ -11,4 +11,8 @@ cluster::GeneratedCluster generate_lab_cluster(const Scenario& scenario,
                                                const cluster::RelayConfig& relay_config,
                                                Random& random);
 
+// Returns the cluster file of `gateway`, in which it reaches the other nodes through the proxy.
+cluster::ClusterConfig create_gateway_view(cluster::ClusterConfig config,
+                                           const ClusterLayout& layout, EndpointIndex gateway);
+
 }  // namespace listcast::lab

@@ -4,6 +4,8 @@
 
 #include "cluster/cluster_file.h"
 #include "cluster/keys_file.h"
+#include "lab/nodes/cluster_generation.h"
+#include "lab/nodes/gateway_hops.h"
 #include "lab/nodes/socket_drops.h"
 
 namespace listcast::lab {
@@ -39,8 +41,13 @@ LocalCluster::LocalCluster(const ClusterLayout& layout, const cluster::Generated
     if (!layout.is_local(node)) continue;
     NodeSettings node_settings = settings;
     if (cpus.dedicated.contains(index)) node_settings.cpus = cpus.dedicated.at(index);
-    processes_[index] = std::make_unique<NodeProcess>(
-        node_settings, node.is_relay ? "relay" : "directory", node.name);
+    if (node.role == NodeRole::kGateway) {
+      node_settings.cluster_file = node_directory / (node.name + ".toml");
+      cluster::save_cluster_config(node_settings.cluster_file,
+                                   create_gateway_view(cluster.config, layout, index));
+    }
+    processes_[index] =
+        std::make_unique<NodeProcess>(node_settings, get_name(node.role), node.name);
   }
   if (layout.monitor_machine == layout.machines.own_index) {
     processes_.back() =
@@ -81,22 +88,25 @@ std::optional<std::string> LocalCluster::fetch_call_history(const std::string& c
 
 std::optional<std::vector<telemetry::PublishedVerdict>> LocalCluster::fetch_verdicts() const {
   try {
-    return telemetry::parse_verdicts(
-        create_admin_client(layout_.monitor_address).get_json("/v1/verdicts"));
+    nlohmann::json response = create_admin_client(layout_.monitor_address).get_json("/v1/verdicts");
+    for (nlohmann::json& verdict : response.at("verdicts")) {
+      verdict["hop"] = convert_gateway_hop(verdict.at("hop"));
+    }
+    return telemetry::parse_verdicts(response);
   } catch (const admin::HttpError&) {
     return {};
   }
 }
 
-std::vector<uint64_t> LocalCluster::read_relay_drop_counts() const {
+std::vector<uint64_t> LocalCluster::read_server_drop_counts() const {
   const auto drop_counts = read_socket_drop_counts();
-  std::vector<uint64_t> totals(layout_.relay_count);
-  for (EndpointIndex relay = 0; relay < layout_.relay_count; ++relay) {
-    const NodeLayout& node = layout_.nodes[relay];
+  std::vector<uint64_t> totals(layout_.server_count);
+  for (EndpointIndex server = 0; server < layout_.server_count; ++server) {
+    const NodeLayout& node = layout_.nodes[server];
     if (!layout_.is_local(node)) continue;
     for (const SocketAddress& address : {node.client_address, node.peer_listen_address}) {
       const auto entry = drop_counts.find(address);
-      if (entry != drop_counts.end()) totals[relay] += entry->second;
+      if (entry != drop_counts.end()) totals[server] += entry->second;
     }
   }
   return totals;

@@ -12,7 +12,7 @@ namespace listcast::lab {
 struct NodeCpus {
   // Empty: nodes inherit the affinity.
   std::vector<int> shared;
-  // Of the relays whose site has relay_cores.
+  // Of the gateways, and of the relays whose site has relay_cores.
   std::map<EndpointIndex, std::vector<int>> dedicated;
 };
 
@@ -30,7 +30,7 @@ class LocalCluster final : public Cluster {
   const Node* find_monitor() const override { return processes_.back().get(); }
   std::optional<std::string> find_unready_node() override;
   std::vector<std::string> detect_crashes() override;
-  std::vector<uint64_t> read_relay_drop_counts() const override;
+  std::vector<uint64_t> read_server_drop_counts() const override;
   std::optional<uint64_t> fetch_discard_count(EndpointIndex relay) const override;
   std::optional<std::vector<telemetry::PublishedVerdict>> fetch_verdicts() const override;
   std::optional<std::string> fetch_call_history(const std::string& call_name) const override;

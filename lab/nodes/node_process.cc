@@ -47,6 +47,7 @@ NodeProcess::NodeProcess(const NodeSettings& settings, const std::string& role,
                      settings.log_directory / (name + ".log"),
                      {},
                      settings.cpus} {
+  if (role == "gateway") return;
   if (role == "relay") {
     spawn_options_.nice_increment = settings.relay_nice_increment;
     return;

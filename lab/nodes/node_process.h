@@ -25,7 +25,7 @@ struct NodeSettings {
 // A node that runs as a `listcast` child process.
 class NodeProcess final : public Node {
  public:
-  // `role` is the subcommand: relay, directory or monitor. Does not start the process.
+  // `role` is the subcommand: relay, gateway, directory or monitor. Does not start the process.
   NodeProcess(const NodeSettings& settings, const std::string& role, const std::string& name);
 
   bool has_process() const { return process_.has_value(); }

@@ -4,6 +4,7 @@
 
 #include "io/clock.h"
 #include "lab/load/identity.h"
+#include "lab/nodes/gateway_hops.h"
 #include "lab/runner/verdict_poller.h"
 #include "telemetry/api_format.h"
 
@@ -18,7 +19,7 @@ history::HistoryRow parse_row(uint32_t call, const json& event,
     return to_event_time(io::read_clock() +
                          (WallTime(from_seconds(event.at(key))) - io::read_wall_clock()));
   };
-  const json& hop = event.at("hop");
+  const json hop = convert_gateway_hop(event.at("hop"));
   history::HistoryRow row{parse_time("last_seen_at"),
                           parse_time("started_at"),
                           call,

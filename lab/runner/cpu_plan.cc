@@ -27,6 +27,14 @@ constexpr double kUnbatchedProxyPacketsPerSecond = 10'000;
 constexpr double kDirectPacketCost = 3;
 // The clients of a capped relay all duplicate, replay and connect to other relays at once.
 constexpr double kOverloadPacketCost = 2;
+// SRTP and its feedback cost the generator more than the SDK's link layer does.
+constexpr double kWebRtcPacketCost = 1.3;
+// A browser's join, with its standby, costs the generator as much as this many of the SDK's.
+constexpr double kWebRtcJoinCost = 4;
+// The initial joins leave a gateway's CPU mostly idle.
+constexpr double kInitialJoinsPerGatewaySecond = 8;
+// Each browser has its own sockets at the proxy, which therefore moves small batches.
+constexpr double kGatewayProxyPacketsPerSecond = 130'000;
 // A join's handshakes cost the client and the nodes a few milliseconds of CPU time together.
 constexpr double kJoinsPerCpuSecond = 80;
 // Relays send route advertisements and probes to all neighbors at once, and each wakes a process.
@@ -81,6 +89,26 @@ NodeCpus dedicate_relay_cpus(const Scenario& scenario, const ClusterLayout& layo
   return result;
 }
 
+// Gives each gateway one of `cpus`, and removes those, if enough remain for everything else.
+void dedicate_gateway_cpus(const ClusterLayout& layout, std::vector<int>& cpus, NodeCpus& result) {
+  std::vector<EndpointIndex> gateways;
+  for (EndpointIndex gateway = layout.relay_count; gateway < layout.server_count; ++gateway) {
+    if (layout.is_local(layout.nodes[gateway])) gateways.push_back(gateway);
+  }
+  if (gateways.empty()) return;
+  if (const size_t other_count = (gateways.size() + 1) / 2;
+      gateways.size() + other_count > cpus.size()) {
+    return fmt::print(
+        "The gateways share {} CPUs with the rest of the run; one for each would need {}.\n",
+        cpus.size(), gateways.size() + other_count);
+  }
+  for (const EndpointIndex gateway : gateways) {
+    result.dedicated[gateway] = {cpus.back()};
+    cpus.pop_back();
+  }
+  result.shared = cpus;
+}
+
 }  // namespace
 
 CpuPlan create_cpu_plan(const Scenario& scenario, const RunOptions& options,
@@ -88,15 +116,22 @@ CpuPlan create_cpu_plan(const Scenario& scenario, const RunOptions& options,
                         double growth_factor) {
   double home_link_packet_rate = 0;
   double relay_link_packet_rate = 0;
+  double gateway_link_packet_rate = 0;
+  double webrtc_count = 0;
   for (const PlannedCall& call : workload.get_calls()) {
     double sent_packet_rate = 0;
     std::set<size_t> sites;
+    double call_webrtc_count = 0;
     for (const uint32_t participant : call.participants) {
       const PlannedParticipant& plan = workload.get_participants()[participant];
       sent_packet_rate += estimate_packet_rate(scenario.media[plan.media_profile]);
       sites.insert(plan.site);
+      call_webrtc_count += plan.uses_webrtc;
     }
-    home_link_packet_rate += sent_packet_rate * call.participants.size();
+    home_link_packet_rate +=
+        sent_packet_rate * (call.participants.size() + (kWebRtcPacketCost - 1) * call_webrtc_count);
+    gateway_link_packet_rate += sent_packet_rate * call_webrtc_count;
+    webrtc_count += call_webrtc_count;
     relay_link_packet_rate += sent_packet_rate * (sites.size() - 1);
   }
 
@@ -105,7 +140,10 @@ CpuPlan create_cpu_plan(const Scenario& scenario, const RunOptions& options,
   } else if (std::ranges::count(scenario.faults, FaultAction::kRelayOverload, &Fault::action) > 0) {
     home_link_packet_rate *= kOverloadPacketCost;
   }
-  const double join_rate = estimate_peak_join_rate(scenario, workload.get_participants().size());
+  const double webrtc_share =
+      webrtc_count / std::max<size_t>(workload.get_participants().size(), 1);
+  const double join_rate = estimate_peak_join_rate(scenario, workload.get_participants().size()) *
+                           (1 + (kWebRtcJoinCost - 1) * webrtc_share);
 
   const Machines& machines = layout.machines;
   const double participant_share =
@@ -116,6 +154,7 @@ CpuPlan create_cpu_plan(const Scenario& scenario, const RunOptions& options,
   const double node_share = growth_factor * local_node_count / layout.nodes.size();
   std::vector<int> cpus = io::list_allowed_cpus();
   CpuPlan plan{.node_cpus = dedicate_relay_cpus(scenario, layout, cpus)};
+  if (options.pins_threads) dedicate_gateway_cpus(layout, cpus, plan.node_cpus);
   const size_t cpu_count = cpus.size();
   // A dedicated participant machine runs no nodes.
   const size_t generator_limit =
@@ -130,11 +169,19 @@ CpuPlan create_cpu_plan(const Scenario& scenario, const RunOptions& options,
   plan.proxy_thread_count = options.proxy_thread_count.value_or(round_thread_count(
       std::min(proxy_packet_rate / kUnbatchedProxyPacketsPerSecond, 1.0) +
           proxy_packet_rate / kProxyPacketsPerSecond + local_node_count / kProxyNodeCount +
-          node_share * join_rate / kProxyJoinsPerSecond,
-      has_many_nodes(layout) ? cpu_count / 16 + 1 : cpu_count / 8 + 1));
+          node_share * (join_rate / kProxyJoinsPerSecond +
+                        gateway_link_packet_rate / kGatewayProxyPacketsPerSecond),
+      has_many_nodes(layout) ? cpu_count / 16 + 1 : cpu_count / (webrtc_count > 0 ? 4 : 8) + 1));
   const size_t thread_count = plan.generator_thread_count + plan.proxy_thread_count;
   plan.initial_joins_per_second = std::min(
       cpu_count * kJoinsPerCpuSecond, plan.generator_thread_count * kGeneratorJoinsPerSecond * 1.5);
+  if (webrtc_count > 0) {
+    const double gateway_count = layout.server_count - layout.relay_count;
+    plan.initial_joins_per_second =
+        std::min(plan.initial_joins_per_second,
+                 gateway_count * kInitialJoinsPerGatewaySecond / webrtc_share /
+                     (machines.get_count() - layout.first_participant_machine));
+  }
   // A few dozen busy nodes need most of the machine at times, which a fixed division would deny
   // them. Hundreds would starve the emulators without one.
   const size_t min_node_cpu_count =

@@ -15,14 +15,17 @@ LoadLog::LoadLog(const std::filesystem::path& path, const ClusterLayout& layout,
     : file_(path),
       row_time_(io::read_clock()),
       emulators_{{{std::move(generator_threads)}, {std::move(proxy_threads)}}} {
+  // By NodeRole.
+  constexpr std::array<unsigned, 3> kColumnIndexes{0, 3, 1};
   for (EndpointIndex node = 0; node < layout.nodes.size(); ++node) {
-    processes_.push_back({cluster.find_process(node), layout.nodes[node].is_relay ? 0U : 1U});
+    processes_.push_back(
+        {cluster.find_process(node), kColumnIndexes[static_cast<size_t>(layout.nodes[node].role)]});
   }
   processes_.push_back({cluster.find_monitor(), 2});
   std::erase_if(processes_, [](const Process& entry) { return entry.process == nullptr; });
   file_ << "time_s\tgenerator_cores\tgenerator_datagrams_per_s\tgenerator_late_percent\t"
            "proxy_cores\tproxy_datagrams_per_s\tproxy_late_percent\t"
-           "relay_cores\tdirectory_cores\tmonitor_cores\n";
+           "relay_cores\tdirectory_cores\tmonitor_cores\tgateway_cores\n";
 }
 
 std::optional<TimePoint> LoadLog::write_due_row(std::optional<TimePoint> origin) {
@@ -41,7 +44,7 @@ std::optional<TimePoint> LoadLog::write_due_row(std::optional<TimePoint> origin)
                          change.packet_count / elapsed_s,
                          100.0 * change.late_count / std::max<uint64_t>(change.timed_count, 1));
   }
-  std::array<double, 3> core_counts{};
+  std::array<double, 4> core_counts{};
   for (Process& entry : processes_) {
     const Duration cpu_time = entry.process->read_cpu_time().value_or(0ns);
     const Duration previous_time = std::exchange(entry.cpu_time, cpu_time);

@@ -26,7 +26,7 @@ NodeUsage::NodeUsage(const ClusterLayout& layout, const Cluster& cluster) {
     if (process) processes_[role].emplace_back(process, process->read_cpu_time().value_or(0ns));
   };
   for (EndpointIndex node = 0; node < layout.nodes.size(); ++node) {
-    add_process(layout.nodes[node].is_relay ? "relay" : "directory", cluster.find_process(node));
+    add_process(get_name(layout.nodes[node].role), cluster.find_process(node));
   }
   add_process("monitor", cluster.find_monitor());
 }

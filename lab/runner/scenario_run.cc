@@ -31,6 +31,10 @@ constexpr double kJoinWindowS = 0.8;
 constexpr Duration kFinalReadTimeout = 15s;
 constexpr Duration kFinalReadTimePerCall = 500us;
 
+// By NodeRole.
+constexpr std::array kHistoryRoles{history::NodeRole::kRelay, history::NodeRole::kGateway,
+                                   history::NodeRole::kDirectory};
+
 // A host stall makes the emulators late on purpose.
 double get_validity_end_s(const Scenario& scenario) {
   double end_s = scenario.duration_s;
@@ -139,9 +143,8 @@ ScenarioRun::ScenarioRun(const Scenario& scenario, const RunOptions& options, Ba
 
 void ScenarioRun::execute_run() {
   for (const NodeLayout& node : layout_.nodes) {
-    shared_events_.record_event(history::Node{
-        node.name, node.is_relay ? history::NodeRole::kRelay : history::NodeRole::kDirectory,
-        node.site});
+    shared_events_.record_event(
+        history::Node{node.name, kHistoryRoles[static_cast<size_t>(node.role)], node.site});
   }
   if (options_.machines.own_index >= layout_.first_participant_machine) wait_for_nodes();
   establish_calls();

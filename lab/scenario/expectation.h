@@ -56,10 +56,13 @@ enum class Metric : uint8_t {
   kClientPeakDatagramsPerS,
   kClientPeakDatagramRatio,
   kDisplacedParticipantCount,
+  kParticipantsPerServerCore,
+  kFirstMediaP99Ms,
 };
 
 enum class Comparison : uint8_t { kAtMost, kAtLeast, kEqual, kReport };
 enum class Stream : uint8_t { kAudio, kVideo };
+enum class ClientKind : uint8_t { kSdk, kWebRtc };
 
 // An empty list matches everything.
 struct Filter {
@@ -73,6 +76,7 @@ struct Filter {
   bool exclude_faulted_flows = false;
   std::vector<size_t> faults;  // Indexes into Scenario::faults.
   std::optional<size_t> lossy_home_link_class;
+  std::optional<ClientKind> clients;
 
   bool operator==(const Filter&) const = default;
 };

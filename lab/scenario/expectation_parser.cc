@@ -50,16 +50,18 @@ constexpr std::string_view kMetricNames[] = {"delivery_ratio",
                                              "client_datagrams_per_s",
                                              "client_peak_datagrams_per_s",
                                              "client_peak_datagram_ratio",
-                                             "displaced_participant_count"};
-static_assert(std::size(kMetricNames) ==
-              static_cast<size_t>(Metric::kDisplacedParticipantCount) + 1);
+                                             "displaced_participant_count",
+                                             "participants_per_server_core",
+                                             "first_media_p99_ms"};
+static_assert(std::size(kMetricNames) == static_cast<size_t>(Metric::kFirstMediaP99Ms) + 1);
 constexpr std::string_view kComparisonNames[] = {"<=", ">=", "==", "report"};
 constexpr std::string_view kStreamNames[] = {"audio", "video"};
+constexpr std::string_view kClientKindNames[] = {"sdk", "webrtc"};
 
 Filter parse_filter(const JsonField& field, const Scenario& scenario) {
   field.check_keys({"groups", "stream", "home_link_classes", "sender_home_link_classes",
                     "receiver_home_link_classes", "sender_sites", "receiver_sites",
-                    "exclude_faulted_flows", "faults", "lossy_home_link_class"});
+                    "exclude_faulted_flows", "faults", "lossy_home_link_class", "clients"});
   const auto& classes = scenario.home_links.classes;
   Filter filter;
   filter.groups = field.get_indexes("groups", scenario.calls);
@@ -76,6 +78,9 @@ Filter parse_filter(const JsonField& field, const Scenario& scenario) {
     filter.faults.push_back(get_fault_index(id, scenario.faults));
   }
   filter.lossy_home_link_class = field.find_index("lossy_home_link_class", classes);
+  if (const auto clients = field.find_key("clients")) {
+    filter.clients = clients->get_choice<ClientKind>(kClientKindNames);
+  }
   return filter;
 }
 

@@ -17,6 +17,8 @@ namespace {
 
 constexpr int kMaxNestingDepth = 32;
 constexpr size_t kMaxPacketBytes = 65507;
+// No browser sends larger RTP payloads, and a gateway splits them.
+constexpr size_t kMaxWebRtcPacketBytes = 1200;
 constexpr std::string_view kLocalityNames[] = {"single_site", "same_region", "global"};
 constexpr std::string_view kNatFilteringNames[] = {"address_and_port_dependent",
                                                    "endpoint_independent"};
@@ -89,11 +91,20 @@ Environment parse_environment(const JsonField& field) {
 }
 
 Site parse_site(const JsonField& field) {
-  field.check_keys({"name", "region", "relay_count", "participant_weight", "relay_cores"});
-  const auto cores = field.find_key("relay_cores");
-  return {field["name"].get_string(), field["region"].get_string(),
-          field["relay_count"].get_integer(0, 65535), field["participant_weight"].get_number(),
-          cores ? std::optional(cores->get_integer(1, 1024)) : std::nullopt};
+  field.check_keys({"name", "region", "relay_count", "participant_weight", "relay_cores",
+                    "gateway_count", "relays_per_machine", "gateways_per_machine"});
+  const auto find_count = [&](std::string_view key, size_t min_count) {
+    const auto count = field.find_key(key);
+    return count ? std::optional<size_t>(count->get_integer(min_count, 1024)) : std::nullopt;
+  };
+  return {field["name"].get_string(),
+          field["region"].get_string(),
+          field["relay_count"].get_integer(0, 65535),
+          field["participant_weight"].get_number(),
+          find_count("relay_cores", 1),
+          find_count("gateway_count", 0).value_or(0),
+          find_count("relays_per_machine", 1),
+          find_count("gateways_per_machine", 1)};
 }
 
 std::vector<std::vector<double>> parse_delays(const JsonField& field,
@@ -181,10 +192,28 @@ HomeLinks parse_home_links(const JsonField& field) {
   return links;
 }
 
+void check_webrtc_support(const JsonField& field, const CallGroup& group,
+                          const Scenario& scenario) {
+  if (std::ranges::none_of(scenario.sites,
+                           [](const Site& site) { return site.gateway_count > 0; })) {
+    field.throw_error("WebRTC participants need a site with a gateway_count above 0");
+  }
+  for (const Share& entry : group.media_shares) {
+    const MediaProfile& profile = scenario.media[entry.value];
+    const size_t size =
+        std::max(profile.audio ? profile.audio->payload_bytes_distribution.back().value : 0,
+                 profile.video ? profile.video->max_packet_bytes : 0);
+    if (size <= kMaxWebRtcPacketBytes) continue;
+    field.throw_error(
+        fmt::format("media \"{}\" has packets of {} bytes; the limit for WebRTC is {}",
+                    profile.name, size, kMaxWebRtcPacketBytes));
+  }
+}
+
 CallGroup parse_call_group(const JsonField& field, const Scenario& scenario) {
   field.check_keys({"name", "count", "size_distribution", "site_locality", "media_shares",
                     "home_site", "home_link_shares", "identifier_stride", "identifier_hash_share",
-                    "synchronized_frames", "excluded_from_churn_phases"});
+                    "synchronized_frames", "excluded_from_churn_phases", "webrtc_share"});
   CallGroup group;
   group.name = field["name"].get_string();
   group.count = field["count"].get_integer();
@@ -214,6 +243,8 @@ CallGroup parse_call_group(const JsonField& field, const Scenario& scenario) {
   group.identifier_hash_share = field.get_number_or("identifier_hash_share", 1, 0.001, 1);
   group.synchronized_frames = field.get_flag("synchronized_frames");
   group.excluded_from_churn_phases = field.get_flag("excluded_from_churn_phases");
+  group.webrtc_share = field.get_number_or("webrtc_share", 0, 0, 1);
+  if (group.webrtc_share > 0) check_webrtc_support(field["webrtc_share"], group, scenario);
   return group;
 }
 
@@ -266,6 +297,11 @@ emulation::LinkConfig get_link_config(const HomeLinks& links, size_t class_index
           .mean_burst_packets = link.mean_burst_packets,
           .reorder_percent = link.reorder_percent,
           .mtu_bytes = link.mtu_bytes};
+}
+
+bool has_webrtc_participants(const Scenario& scenario) {
+  return std::ranges::any_of(scenario.calls,
+                             [](const CallGroup& group) { return group.webrtc_share > 0; });
 }
 
 Scenario parse_scenario(std::string_view json_text, bool reduced) {

@@ -47,6 +47,11 @@ struct Site {
   size_t relay_count = 0;
   double participant_weight = 0;
   std::optional<size_t> relay_cores;
+  size_t gateway_count = 0;
+  // Absent: Environment::relays_per_machine, or else 1.
+  std::optional<size_t> relays_per_machine;
+  // Absent: each gateway has a machine without relays.
+  std::optional<size_t> gateways_per_machine;
 };
 
 enum class SiteLocality : uint8_t { kSingleSite, kSameRegion, kGlobal };
@@ -64,6 +69,7 @@ struct CallGroup {
   double identifier_hash_share = 1;
   bool synchronized_frames = false;
   bool excluded_from_churn_phases = false;
+  double webrtc_share = 0;
 };
 
 struct AudioProfile {
@@ -174,6 +180,9 @@ struct Scenario {
   std::vector<Fault> faults;  // In file order.
   std::vector<Expectation> expect;
 };
+
+// In such a scenario all media is RTP, also between SDK participants.
+bool has_webrtc_participants(const Scenario& scenario);
 
 class ScenarioError : public std::runtime_error {
  public:

@@ -20,12 +20,15 @@ enum class TargetType : uint8_t {
   kAllRelays,
   kDirectoryReplicas,
   kParticipants,
+  kGateway,
+  kGatewayLink,
 };
 
 enum class Selection : uint8_t { kBusiest, kLeastBusyActive, kAll, kLeader };
 enum class Direction : uint8_t { kUp, kDown };
 
 // The parser guarantees that every alias that a target uses is defined by some target.
+// A gateway has the fields of a relay, and a gateway link those of a relay link and a direction.
 struct Target {
   TargetType type = TargetType::kReference;
   std::string alias;      // Names the result. Empty: none.
@@ -46,7 +49,7 @@ struct Target {
   std::optional<size_t> group;
   std::optional<size_t> home_link_class;
   std::optional<size_t> with_peer_in_site;
-  std::string attached_to;  // A relay alias. Empty: any.
+  std::string attached_to;  // An alias of relays or gateways. Empty: any.
   std::string peers_of;     // A participants alias. Empty: any.
 };
 

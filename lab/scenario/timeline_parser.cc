@@ -30,8 +30,8 @@ constexpr std::string_view kActionNames[] = {"kill",
                                              "host_stall",
                                              "heal"};
 constexpr std::string_view kTargetTypeNames[] = {
-    "relay", "relay_machine", "relay_link",         "site_link",   "home_link",
-    "site",  "all_relays",    "directory_replicas", "participants"};
+    "relay",      "relay_machine",      "relay_link",   "site_link", "home_link",   "site",
+    "all_relays", "directory_replicas", "participants", "gateway",   "gateway_link"};
 constexpr std::string_view kSelectionNames[] = {"busiest", "least_busy_active", "all", "leader"};
 constexpr std::string_view kDirectionNames[] = {"up", "down"};
 constexpr std::string_view kOperationNames[] = {"source_specific_leave", "leave_and_rejoin",
@@ -125,6 +125,7 @@ class TimelineParser {
     const auto allow_keys = [&](const Keys& keys) { check_keys(field, {"type", "alias"}, keys); };
     switch (target.type) {
       case TargetType::kRelay:
+      case TargetType::kGateway:
       case TargetType::kRelayMachine:
         allow_keys({"site", "select", "excluding"});
         target.site = field.find_index("site", scenario_.sites);
@@ -134,12 +135,18 @@ class TimelineParser {
         }
         break;
       case TargetType::kRelayLink:
+      case TargetType::kGatewayLink:
       case TargetType::kSiteLink:
-        if (target.type == TargetType::kRelayLink) {
-          allow_keys({"from_site", "to_site", "select"});
-          target.select = parse_selection(field, Selection::kBusiest, Selection::kLeastBusyActive);
-        } else {
+        if (target.type == TargetType::kSiteLink) {
           allow_keys({"from_site", "to_site"});
+        } else if (target.type == TargetType::kRelayLink) {
+          allow_keys({"from_site", "to_site", "select"});
+        } else {
+          allow_keys({"from_site", "to_site", "select", "direction"});
+          target.direction = field["direction"].get_choice<Direction>(kDirectionNames);
+        }
+        if (target.type != TargetType::kSiteLink) {
+          target.select = parse_selection(field, Selection::kBusiest, Selection::kLeastBusyActive);
         }
         target.from_site = field["from_site"].get_index(scenario_.sites);
         target.to_site = field["to_site"].get_index(scenario_.sites);
@@ -173,7 +180,22 @@ class TimelineParser {
       case TargetType::kReference:
         allow_keys({});
     }
+    check_gateway_site(field, target);
     return target;
+  }
+
+  void check_gateway_site(const JsonField& field, const Target& target) const {
+    std::optional<size_t> site = target.site;
+    if (target.type == TargetType::kGatewayLink) {
+      site = target.direction == Direction::kUp ? target.from_site : target.to_site;
+    } else if (target.type != TargetType::kGateway) {
+      return;
+    }
+    for (size_t index = 0; index < scenario_.sites.size(); ++index) {
+      if (index == site.value_or(index) && scenario_.sites[index].gateway_count > 0) return;
+    }
+    field.throw_error(site ? fmt::format("site \"{}\" has no gateway", scenario_.sites[*site].name)
+                           : "no site has a gateway");
   }
 
   void parse_participant_criteria(const JsonField& field, Target& target) {

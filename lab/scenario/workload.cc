@@ -3,10 +3,14 @@
 #include <algorithm>
 #include <cmath>
 
+#include "emulation/fast_random.h"
 #include "topology/topology.h"
 
 namespace listcast::lab {
 namespace {
+
+// The lower ones belong to the home link and the media.
+constexpr uint64_t kClientKindRandomStream = 3;
 
 double draw_fraction(std::mt19937_64& generator) {
   return static_cast<double>(generator() >> 11) * 0x1p-53;
@@ -108,6 +112,10 @@ uint32_t Workload::add_participant(uint32_t call) {
   participant.home_link_class = get_quantile(settings.home_link_shares, draw_fraction(generator_));
   participant.frame_phase = settings.synchronized_frames ? 0 : draw_fraction(generator_);
   participant.seed = generator_();
+  // With a draw of its own, webrtc_share changes nothing else of a seed's workload.
+  participant.uses_webrtc =
+      emulation::FastRandom(participant.seed, kClientKindRandomStream).draw_fraction() <
+      settings.webrtc_share;
   planned_call.participants.push_back(participant.index);
   participants_.push_back(participant);
   return participant.index;

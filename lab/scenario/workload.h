@@ -21,6 +21,7 @@ struct PlannedParticipant {
   // with synchronized_frames.
   double frame_phase = 0;
   uint64_t seed = 0;  // For its media and its home link.
+  bool uses_webrtc = false;
 };
 
 struct PlannedCall {

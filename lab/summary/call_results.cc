@@ -17,7 +17,7 @@ std::vector<CallResult> measure_calls(const Scenario& scenario, const history::H
     std::map<size_t, check::FlowAccumulator> accumulators;
     CallResult result;
     for (const check::Member* member : model.get_call_members(call.call)) {
-      result.relays.merge(model.get_faults().get_used_relays(member->get_participant(), {}));
+      result.relays.merge(model.get_faults().get_used_servers(member->get_participant(), {}));
       builder.visit_flows(*member, [&](const check::Flow& flow) {
         for (size_t index = 0; index < scenario.expect.size(); ++index) {
           if (!is_call_quality(scenario.expect[index].metric)) continue;

@@ -50,6 +50,7 @@ Aggregation get_aggregation(const Expectation& expectation) {
     case kRelayLinkOfferedLoadRatioMax:
       return Aggregation::kEvents;
     case kParticipantsPerRelayCore:
+    case kParticipantsPerServerCore:
     case kDeliveredPpsPerRelayCore:
     case kMissingHistoryRowCount:
     case kFalseHistoryRowCount:

@@ -43,7 +43,7 @@ void ChurnEvents::run_operation(const ChurnEvent& event, double time_s, uint32_t
     case ChurnOperation::kLeaveAndRejoin:
       if (state.is_suspended) return;
       state.is_suspended = true;
-      driver_.run_operation(participant, &CallClient::leave_call);
+      driver_.run_operation(participant, &Client::leave_call);
       return timeline_.add_step(time_s + event.interval_ms / 1000, [this, participant] {
         population_.participants[participant].is_suspended = false;
         driver_.request_join(participant);
@@ -52,9 +52,9 @@ void ChurnEvents::run_operation(const ChurnEvent& event, double time_s, uint32_t
       if (!state.is_suspended) move_to_other_call(participant, *state.call);
       return;
     case ChurnOperation::kRepeatJoin:
-      return driver_.run_operation(participant, &CallClient::repeat_join);
+      return driver_.run_operation(participant, &Client::repeat_join);
     case ChurnOperation::kReadMembership:
-      return driver_.run_operation(participant, &CallClient::read_membership);
+      return driver_.run_operation(participant, &Client::read_membership);
   }
 }
 

@@ -58,7 +58,7 @@ void FaultInjector::apply_action(size_t fault_index, const ResolvedTarget& targe
       return set_paused(target, fault.action == FaultAction::kPause);
     case FaultAction::kRelayOverload:
       return visit_local_nodes(target, [&](EndpointIndex node, Node& process) {
-        if (node >= run_.layout.relay_count) return;
+        if (node >= run_.layout.server_count) return;
         process.set_cpu_limit(fault.cpu_quota_fraction * run_.sampler.get_recent_core_count(node));
       });
     case FaultAction::kHostStall:
@@ -69,6 +69,10 @@ void FaultInjector::apply_action(size_t fault_index, const ResolvedTarget& targe
       break;
   }
   // The remaining actions begin with a kill.
+  if (fault.silent) {
+    for (const EndpointIndex node : target.nodes) run_.generator.set_node_silent(node, true);
+    command_participants(target, &Participant::kill_process_silently);
+  }
   kill_target(target);
   visit_local_nodes(target, [&](EndpointIndex node, Node& process) {
     if (fault.silent) process.hold_ports(run_.layout.nodes[node]);
@@ -113,7 +117,7 @@ void FaultInjector::restore_directory() {
   for (const auto& [fault_index, target] : applied_targets_) {
     for (EmulatorThread* thread : run_.emulator_threads) thread->remove_link_rules(fault_index);
   }
-  for (EndpointIndex node = run_.layout.relay_count; node < run_.layout.nodes.size(); ++node) {
+  for (EndpointIndex node = run_.layout.server_count; node < run_.layout.nodes.size(); ++node) {
     Node* process = run_.cluster.find_process(node);
     if (process == nullptr || !run_.resolver.stopped_nodes.contains(node)) continue;
     process->resume_process();
@@ -140,9 +144,12 @@ void FaultInjector::set_rate_fault(size_t fault_index, const ResolvedTarget& tar
 void FaultInjector::add_bottleneck(size_t fault_index, const ResolvedTarget& target) {
   const Fault& fault = run_.scenario.faults[fault_index];
   LinkRule rule = create_link_rule(run_.layout, fault_index, fault, target);
-  // A machine emulates the links of its own relays, with their share of the rate.
+  // A machine emulates the links from its own relays and of its gateways, with their share of the
+  // rate.
   const double local_count = std::ranges::count_if(target.links, [&](const Link& link) {
-    return run_.layout.is_local(run_.layout.nodes[link.first]);
+    const NodeLayout& destination = run_.layout.nodes[link.second];
+    return run_.layout.is_local(
+        destination.role == NodeRole::kGateway ? destination : run_.layout.nodes[link.first]);
   });
   if (local_count == 0) return;
   const double bits_per_second =
@@ -183,7 +190,7 @@ void FaultInjector::stall_relays(size_t fault_index, double time_s) {
 
 void FaultInjector::set_stalled(const ResolvedTarget& target, bool is_stalled) {
   visit_local_nodes(target, [&](EndpointIndex node, Node& process) {
-    if (node >= run_.layout.relay_count || run_.resolver.stopped_nodes.contains(node)) return;
+    if (node >= run_.layout.server_count || run_.resolver.stopped_nodes.contains(node)) return;
     is_stalled ? process.pause_process() : process.resume_process();
   });
 }
@@ -199,6 +206,7 @@ void FaultInjector::start_target(const ResolvedTarget& target) {
   command_participants(target, &Participant::restart_process);
   for (const uint32_t participant : target.participants) run_.driver.request_join(participant);
   visit_local_nodes(target, [](EndpointIndex, Node& process) { process.start_process(); });
+  for (const EndpointIndex node : target.nodes) run_.generator.set_node_silent(node, false);
   set_stopped(target, false);
 }
 

@@ -20,17 +20,17 @@ void ParticipantDriver::join_call(uint32_t participant, uint32_t call) {
 
 void ParticipantDriver::leave_call(uint32_t participant) {
   population_.remove_member(participant);
-  run_operation(participant, &CallClient::leave_call);
+  run_operation(participant, &Client::leave_call);
 }
 
 void ParticipantDriver::leave_source(uint32_t participant, uint32_t source) {
   population_.participants[participant].excluded_sources.push_back(source);
-  run_operation(participant, [source](CallClient& client) { client.leave_source(source); });
+  run_operation(participant, [source](Client& client) { client.leave_source(source); });
 }
 
 void ParticipantDriver::join_source(uint32_t participant, uint32_t source) {
   std::erase(population_.participants[participant].excluded_sources, source);
-  run_operation(participant, [source](CallClient& client) { client.join_source(source); });
+  run_operation(participant, [source](Client& client) { client.join_source(source); });
 }
 
 void ParticipantDriver::request_join(uint32_t participant) {

@@ -78,9 +78,11 @@ ResolvedTarget TargetResolver::select_target(const Target& target) {
     case TargetType::kReference:
       return resolve_alias(target.reference);
     case TargetType::kRelay:
+    case TargetType::kGateway:
     case TargetType::kRelayMachine:
-      return {.nodes = select_relays(target)};
+      return {.nodes = select_servers(target)};
     case TargetType::kRelayLink:
+    case TargetType::kGatewayLink:
     case TargetType::kSiteLink:
       return {.links = select_links(target)};
     case TargetType::kHomeLink:
@@ -89,13 +91,13 @@ ResolvedTarget TargetResolver::select_target(const Target& target) {
     case TargetType::kSite:
       return {list_nodes([&](const NodeLayout& node) { return node.site == target.site; })};
     case TargetType::kAllRelays:
-      return {list_nodes([](const NodeLayout& node) { return node.is_relay; })};
+      return {list_nodes([](const NodeLayout& node) { return node.role == NodeRole::kRelay; })};
     case TargetType::kDirectoryReplicas: {
       const bool is_leader = target.select == Selection::kLeader;
       const std::set<size_t> sites =
           is_leader ? std::set{select_leader_site()} : to_set(target.sites);
       return {.nodes = list_nodes([&](const NodeLayout& node) {
-                return !node.is_relay && sites.contains(node.site);
+                return node.role == NodeRole::kDirectory && sites.contains(node.site);
               }),
               .is_leader = is_leader};
     }
@@ -114,42 +116,53 @@ std::vector<EndpointIndex> TargetResolver::list_nodes(
   return nodes;
 }
 
-std::vector<EndpointIndex> TargetResolver::select_relays(const Target& target) {
-  // A relay is a group of one, and a relay machine a group of several.
-  const auto get_group = [&](EndpointIndex relay) -> size_t {
-    return target.type == TargetType::kRelay ? relay : layout_.nodes[relay].relay_machine;
+std::vector<EndpointIndex> TargetResolver::select_servers(const Target& target) {
+  // A relay or a gateway is a group of one, and a relay machine a group of several.
+  const bool is_machine = target.type == TargetType::kRelayMachine;
+  const auto get_group = [&](EndpointIndex server) -> size_t {
+    return is_machine ? layout_.nodes[server].failure_domain : server;
   };
-  std::set<size_t> excluded_groups;
+  const NodeRole role = target.type == TargetType::kGateway ? NodeRole::kGateway : NodeRole::kRelay;
+  std::set<size_t> groups;
+  for (const EndpointIndex server : list_nodes([&](const NodeLayout& node) {
+         return node.role == role && node.site == target.site.value_or(node.site);
+       })) {
+    groups.insert(get_group(server));
+  }
   for (const std::string& alias : target.excluding) {
     for (const EndpointIndex node : resolve_alias(alias).nodes) {
-      if (node < layout_.relay_count) excluded_groups.insert(get_group(node));
+      if (node < layout_.server_count) groups.erase(get_group(node));
     }
   }
-  std::vector<EndpointIndex> relays = list_nodes([&](const NodeLayout& node) {
-    return node.is_relay && node.site == target.site.value_or(node.site);
-  });
-  std::erase_if(relays,
-                [&](EndpointIndex relay) { return excluded_groups.contains(get_group(relay)); });
-  if (target.select == Selection::kAll) return relays;
+  std::vector<EndpointIndex> servers;
+  for (EndpointIndex server = 0; server < layout_.server_count; ++server) {
+    if (groups.contains(get_group(server))) servers.push_back(server);
+  }
+  if (target.select == Selection::kAll) return servers;
 
   const RecentTraffic traffic = traffic_.get_recent_traffic();
   std::map<size_t, uint64_t> loads;
-  for (const EndpointIndex relay : relays) {
-    if (!stopped_nodes.contains(relay)) loads[get_group(relay)] += traffic.node_loads[relay];
+  for (const EndpointIndex server : servers) {
+    if (!stopped_nodes.contains(server)) loads[get_group(server)] += traffic.node_loads[server];
   }
   const std::optional<size_t> group = select_by_load(loads, target.select);
-  std::erase_if(relays, [&](EndpointIndex relay) { return get_group(relay) != group; });
-  return relays;
+  std::erase_if(servers, [&](EndpointIndex server) { return get_group(server) != group; });
+  return servers;
 }
 
 std::vector<Link> TargetResolver::select_links(const Target& target) const {
+  const auto list_ends = [&](size_t site, Direction gateway_direction) {
+    const bool is_gateway =
+        target.type == TargetType::kGatewayLink && target.direction == gateway_direction;
+    return list_nodes([&](const NodeLayout& node) {
+      return node.site == site && node.role == (is_gateway ? NodeRole::kGateway : NodeRole::kRelay);
+    });
+  };
+  const std::vector<EndpointIndex> destinations = list_ends(target.to_site, Direction::kDown);
   std::vector<Link> links;
-  for (EndpointIndex source = 0; source < layout_.relay_count; ++source) {
-    for (EndpointIndex destination = 0; destination < layout_.relay_count; ++destination) {
-      if (source != destination && layout_.nodes[source].site == target.from_site &&
-          layout_.nodes[destination].site == target.to_site) {
-        links.emplace_back(source, destination);
-      }
+  for (const EndpointIndex source : list_ends(target.from_site, Direction::kUp)) {
+    for (const EndpointIndex destination : destinations) {
+      if (source != destination) links.emplace_back(source, destination);
     }
   }
   if (target.type == TargetType::kSiteLink || target.select == Selection::kAll) return links;
@@ -167,7 +180,7 @@ std::vector<Link> TargetResolver::select_links(const Target& target) const {
 size_t TargetResolver::select_leader_site() const {
   const RecentTraffic traffic = traffic_.get_recent_traffic();
   std::map<size_t, uint64_t> loads;
-  for (EndpointIndex node = layout_.relay_count; node < layout_.nodes.size(); ++node) {
+  for (EndpointIndex node = layout_.server_count; node < layout_.nodes.size(); ++node) {
     if (!stopped_nodes.contains(node)) loads[layout_.nodes[node].site] += traffic.node_loads[node];
   }
   const std::optional<size_t> site = select_by_load(loads, Selection::kBusiest);
@@ -176,9 +189,9 @@ size_t TargetResolver::select_leader_site() const {
 }
 
 std::vector<uint32_t> TargetResolver::select_participants(const Target& target) {
-  std::set<EndpointIndex> relays;
+  std::set<EndpointIndex> servers;
   std::set<uint32_t> anchors;
-  if (!target.attached_to.empty()) relays = to_set(resolve_alias(target.attached_to).nodes);
+  if (!target.attached_to.empty()) servers = to_set(resolve_alias(target.attached_to).nodes);
   if (!target.peers_of.empty()) anchors = to_set(resolve_alias(target.peers_of).participants);
   const std::vector<PlannedParticipant>& plans = population_.get_workload().get_participants();
 
@@ -204,8 +217,8 @@ std::vector<uint32_t> TargetResolver::select_participants(const Target& target) 
       continue;
     }
     if (!target.attached_to.empty()) {
-      const std::optional<EndpointIndex> relay = traffic_.find_primary_relay(plan.index);
-      if (!relay || !relays.contains(*relay)) continue;
+      const std::optional<EndpointIndex> server = traffic_.find_attachment(plan.index);
+      if (!server || !servers.contains(*server)) continue;
     }
     matches.push_back(plan.index);
   }

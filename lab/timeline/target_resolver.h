@@ -42,7 +42,7 @@ class TargetResolver {
   ResolvedTarget select_target(const Target& target);
   std::vector<EndpointIndex> list_nodes(
       const std::function<bool(const NodeLayout&)>& is_match) const;
-  std::vector<EndpointIndex> select_relays(const Target& target);
+  std::vector<EndpointIndex> select_servers(const Target& target);
   std::vector<Link> select_links(const Target& target) const;
   size_t select_leader_site() const;
   std::vector<uint32_t> select_participants(const Target& target);

@@ -21,16 +21,16 @@ TrafficSampler::TrafficSampler(const Platform& platform, const ClusterLayout& la
       proxy_(proxy),
       generator_(generator),
       events_(events),
-      link_totals_(layout.relay_count * layout.relay_count),
-      socket_drop_counts_(layout.relay_count),
-      relay_loads_(layout.relay_count),
+      link_totals_(layout.server_count * layout.server_count),
+      socket_drop_counts_(layout.server_count),
+      server_loads_(layout.server_count),
       drop_sample_time_(platform_.read_clock()) {}
 
 void TrafficSampler::take_sample() {
   Sample sample{platform_.read_clock()};
   for (EndpointIndex node = 0; node < layout_.nodes.size(); ++node) {
     sample.node_loads.push_back(generator_.get_node_load(node));
-    const Node* process = node < layout_.relay_count ? cluster_.find_process(node) : nullptr;
+    const Node* process = node < layout_.server_count ? cluster_.find_process(node) : nullptr;
     const std::optional<Duration> cpu_time = process ? process->read_cpu_time() : std::nullopt;
     sample.cpu_times.push_back(cpu_time.value_or(0ns));
     if (!cpu_time) continue;
@@ -40,10 +40,18 @@ void TrafficSampler::take_sample() {
   const size_t site_count = layout_.site_delays.size();
   sample.site_link_bytes.resize(site_count * site_count);
   sample.link_loads.reserve(link_totals_.size());
-  for (EndpointIndex destination = 0; destination < layout_.relay_count; ++destination) {
-    for (EndpointIndex source = 0; source < layout_.relay_count; ++source) {
+  for (EndpointIndex destination = 0; destination < layout_.server_count; ++destination) {
+    for (EndpointIndex source = 0; source < layout_.server_count; ++source) {
       const LinkCounters& counters = proxy_.get_counters(source, destination);
       sample.link_loads.push_back(counters.media_count.get_value());
+      // No participant sees which relay its gateway uses.
+      if (std::max(source, destination) >= layout_.relay_count) {
+        if (const EndpointIndex relay = std::min(source, destination);
+            relay < layout_.relay_count) {
+          sample.node_loads[relay] += counters.media_count.get_value();
+        }
+        continue;
+      }
       sample.site_link_bytes[layout_.nodes[source].site * site_count +
                              layout_.nodes[destination].site] += counters.byte_count.get_value();
     }
@@ -59,8 +67,8 @@ void TrafficSampler::take_sample() {
 void TrafficSampler::record_link_drops(TimePoint now) {
   history::ObservedLoss loss{to_event_time(now), to_event_time(drop_sample_time_)};
   for (size_t index = 0; index < link_totals_.size(); ++index) {
-    const EndpointIndex source = index % layout_.relay_count;
-    const EndpointIndex destination = index / layout_.relay_count;
+    const EndpointIndex source = index % layout_.server_count;
+    const EndpointIndex destination = index / layout_.server_count;
     const LinkCounters& counters = proxy_.get_counters(source, destination);
     LinkTotals& totals = link_totals_[index];
     const auto get_hop = [&] {
@@ -85,15 +93,15 @@ void TrafficSampler::record_link_drops(TimePoint now) {
 }
 
 void TrafficSampler::record_socket_drops(TimePoint now) {
-  const std::vector<uint64_t> drop_counts = cluster_.read_relay_drop_counts();
-  for (EndpointIndex relay = 0; relay < layout_.relay_count; ++relay) {
-    const NodeLayout& node = layout_.nodes[relay];
-    const uint64_t total = drop_counts[relay];
+  const std::vector<uint64_t> drop_counts = cluster_.read_server_drop_counts();
+  for (EndpointIndex server = 0; server < layout_.server_count; ++server) {
+    const NodeLayout& node = layout_.nodes[server];
+    const uint64_t total = drop_counts[server];
     // A restart begins with new sockets.
-    const uint64_t previous_total = std::exchange(socket_drop_counts_[relay], total);
+    const uint64_t previous_total = std::exchange(socket_drop_counts_[server], total);
     const uint64_t dropped_count = total >= previous_total ? total - previous_total : total;
-    const uint32_t load = samples_.back().node_loads[relay];
-    const uint32_t packet_count = load - std::exchange(relay_loads_[relay], load);
+    const uint32_t load = samples_.back().node_loads[server];
+    const uint32_t packet_count = load - std::exchange(server_loads_[server], load);
     if (dropped_count == 0) continue;
     events_.record_event(history::HopSample{to_event_time(now),
                                             to_event_time(drop_sample_time_),
@@ -113,7 +121,7 @@ RecentTraffic TrafficSampler::get_recent_traffic() const {
   for (size_t index = 0; index < last.link_loads.size(); ++index) {
     const uint32_t load = last.link_loads[index] - first.link_loads[index];
     if (load < kMinActiveLinkLoad) continue;
-    traffic.link_loads[{index % layout_.relay_count, index / layout_.relay_count}] = load;
+    traffic.link_loads[{index % layout_.server_count, index / layout_.server_count}] = load;
   }
   return traffic;
 }
@@ -127,14 +135,14 @@ double TrafficSampler::get_recent_bits_per_second(size_t from_site, size_t to_si
          to_seconds(last.time - first.time);
 }
 
-double TrafficSampler::get_recent_core_count(EndpointIndex relay) const {
+double TrafficSampler::get_recent_core_count(EndpointIndex server) const {
   // A restart resets the CPU time, so only the samples after the last decrease count.
   size_t first = samples_.size() - 1;
-  while (first > 0 && samples_[first - 1].cpu_times[relay] <= samples_[first].cpu_times[relay]) {
+  while (first > 0 && samples_[first - 1].cpu_times[server] <= samples_[first].cpu_times[server]) {
     --first;
   }
   if (first == samples_.size() - 1) return 0;
-  return to_seconds(samples_.back().cpu_times[relay] - samples_[first].cpu_times[relay]) /
+  return to_seconds(samples_.back().cpu_times[server] - samples_[first].cpu_times[server]) /
          to_seconds(samples_.back().time - samples_[first].time);
 }
 

@@ -9,7 +9,7 @@
 
 namespace listcast::lab {
 
-// Observes this machine's nodes and links from outside. It records relay CPU time and real drops in
+// Observes this machine's nodes and links from outside. It records their CPU time and real drops in
 // the history, and keeps the last 2 s for target selection.
 class TrafficSampler final : public TrafficView {
  public:
@@ -22,11 +22,11 @@ class TrafficSampler final : public TrafficView {
   void take_sample();
 
   RecentTraffic get_recent_traffic() const override;
-  std::optional<EndpointIndex> find_primary_relay(uint32_t participant) const override {
-    return generator_.find_primary_relay(participant);
+  std::optional<EndpointIndex> find_attachment(uint32_t participant) const override {
+    return generator_.find_attachment(participant);
   }
-  // Returns the mean number of cores that a local relay used in the last 2 s.
-  double get_recent_core_count(EndpointIndex relay) const;
+  // Returns the mean number of cores that a local relay or gateway used in the last 2 s.
+  double get_recent_core_count(EndpointIndex server) const;
   // Returns the mean rate of this machine's relay links between two sites in the last 2 s.
   double get_recent_bits_per_second(size_t from_site, size_t to_site) const;
 
@@ -35,7 +35,7 @@ class TrafficSampler final : public TrafficView {
     TimePoint time;
     std::vector<uint32_t> node_loads;
     std::vector<Duration> cpu_times;
-    // [destination * relay count + source]
+    // [destination * server count + source]
     std::vector<uint32_t> link_loads;
     // Wrapping counts, [source site * site count + destination site]
     std::vector<uint32_t> site_link_bytes;
@@ -61,7 +61,7 @@ class TrafficSampler final : public TrafficView {
   // As of drop_sample_time_.
   std::vector<LinkTotals> link_totals_;
   std::vector<uint64_t> socket_drop_counts_;
-  std::vector<uint32_t> relay_loads_;
+  std::vector<uint32_t> server_loads_;
   TimePoint drop_sample_time_;
 };
 

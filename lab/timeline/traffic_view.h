@@ -14,9 +14,9 @@ using Link = std::pair<EndpointIndex, EndpointIndex>;
 
 // The last 2 s of traffic, by which targets are selected.
 struct RecentTraffic {
-  // By node: a relay's media packets, or a directory node's acknowledged changes.
+  // By node: a relay's or gateway's media packets, or a directory node's acknowledged changes.
   std::vector<uint64_t> node_loads;
-  // The media datagrams of each relay link that carried any.
+  // The media datagrams of each relay link and gateway link that carried any.
   std::map<Link, uint64_t> link_loads;
 };
 
@@ -24,7 +24,8 @@ class TrafficView {
  public:
   virtual ~TrafficView() = default;
   virtual RecentTraffic get_recent_traffic() const = 0;
-  virtual std::optional<EndpointIndex> find_primary_relay(uint32_t participant) const = 0;
+  // Returns the primary relay of an SDK participant, or the active gateway of a WebRTC one.
+  virtual std::optional<EndpointIndex> find_attachment(uint32_t participant) const = 0;
 };
 
 // One relay's share of the calls that have media. Bytes are payload bytes.
@@ -38,6 +39,7 @@ struct PredictedLoad {
 
 struct Prediction {
   std::vector<PredictedLoad> relays;
+  // Includes the links of gateways.
   std::map<Link, double> link_pps;
 };
 
@@ -51,9 +53,10 @@ class PredictedTraffic final : public TrafficView {
 
   Prediction predict_load() const;
   RecentTraffic get_recent_traffic() const override;
-  std::optional<EndpointIndex> find_primary_relay(uint32_t participant) const override;
+  std::optional<EndpointIndex> find_attachment(uint32_t participant) const override;
 
  private:
+  std::optional<EndpointIndex> predict_gateway(uint32_t participant) const;
   EndpointIndex predict_relay(uint32_t participant, uint32_t call) const;
 
   const Scenario& scenario_;

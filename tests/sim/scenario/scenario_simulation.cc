@@ -85,6 +85,11 @@ void add_verdict_expectations(lab::Scenario& scenario) {
 int simulate_scenario(const ScenarioOptions& options) {
   lab::Scenario scenario = lab::load_scenario(options.scenario_file);
   scenario.seed = options.seed.value_or(scenario.seed);
+  if (std::ranges::any_of(scenario.sites,
+                          [](const lab::Site& site) { return site.gateway_count > 0; })) {
+    throw std::invalid_argument(
+        "the simulator has no gateways; run this scenario with listcast-lab");
+  }
   select_calls(options, scenario);
   if (std::erase_if(scenario.expect, lab::needs_call_histories) > 0) {
     fmt::print("The checks of call histories are left out: they need a real monitor.\n");

@@ -51,7 +51,7 @@ std::optional<std::string> SimulatedCluster::find_unready_node() {
   return {};
 }
 
-std::vector<uint64_t> SimulatedCluster::read_relay_drop_counts() const {
+std::vector<uint64_t> SimulatedCluster::read_server_drop_counts() const {
   std::vector<uint64_t> counts;
   counts.reserve(relays_.size());
   for (const SimulatedRelay& relay : relays_) counts.push_back(relay.process.get_overflow_count());

@@ -18,7 +18,7 @@ class SimulatedCluster final : public lab::Cluster {
   const lab::Node* find_monitor() const override { return nullptr; }
   std::optional<std::string> find_unready_node() override;
   std::vector<std::string> detect_crashes() override { return {}; }
-  std::vector<uint64_t> read_relay_drop_counts() const override;
+  std::vector<uint64_t> read_server_drop_counts() const override;
   std::optional<uint64_t> fetch_discard_count(lab::EndpointIndex relay) const override;
   std::optional<std::vector<telemetry::PublishedVerdict>> fetch_verdicts() const override;
   std::vector<history::FinalCall> read_final_calls(

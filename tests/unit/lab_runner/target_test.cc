@@ -14,7 +14,7 @@ class TargetTest : public ::testing::Test, public TrafficView {
   RecentTraffic get_recent_traffic() const override {
     return {{10, 30, 0, 20, 0, 0, 1, 5, 2}, {{{0, 2}, 7}, {{1, 3}, 9}}};
   }
-  std::optional<EndpointIndex> find_primary_relay(uint32_t participant) const override {
+  std::optional<EndpointIndex> find_attachment(uint32_t participant) const override {
     return participant % 6;
   }
 

@@ -1,0 +1,1 @@
+listcast_add_library(lab_browser listcast_http listcast_webrtc nlohmann_json::nlohmann_json)

@@ -1,0 +1,103 @@
+#include "lab/browser/gateway_list.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+namespace listcast::browser {
+namespace {
+
+// After this time, a gateway or site that has failed has its usual rank again.
+constexpr Duration kFailureRetention = 60s;
+
+// Returns TimePoint::min() if `key` has not failed recently.
+TimePoint get_failure_time(const std::map<std::string, TimePoint>& times, const std::string& key,
+                           TimePoint now) {
+  const auto entry = times.find(key);
+  return entry != times.end() && entry->second + kFailureRetention > now ? entry->second
+                                                                         : TimePoint::min();
+}
+
+std::vector<std::string> list_entry_urls(const std::vector<GatewayEntry>& entries) {
+  std::vector<std::string> urls(entries.size());
+  std::ranges::transform(entries, urls.begin(), &GatewayEntry::url);
+  return urls;
+}
+
+}  // namespace
+
+std::vector<std::string> interleave_sites(const std::vector<GatewayEntry>& gateways) {
+  std::map<std::string, size_t> counts;
+  std::map<std::string, size_t> ranks;
+  for (const GatewayEntry& gateway : gateways) ranks[gateway.url] = counts[gateway.site]++;
+  std::vector<std::string> urls = list_entry_urls(gateways);
+  std::ranges::stable_sort(urls, {}, [&](const std::string& url) { return ranks[url]; });
+  return urls;
+}
+
+GatewayList::GatewayList(const std::vector<std::string>& urls) {
+  for (const std::string& url : urls) entries_.push_back({url, url});
+}
+
+std::vector<GatewayEntry> GatewayList::rank_entries(TimePoint now) const {
+  std::vector<GatewayEntry> entries = entries_;
+  std::ranges::stable_sort(entries, {}, [&](const GatewayEntry& entry) {
+    const TimePoint own_time = get_failure_time(gateway_failure_times_, entry.url, now);
+    return std::pair(std::max(get_failure_time(site_failure_times_, entry.site, now), own_time),
+                     own_time);
+  });
+  return entries;
+}
+
+std::vector<std::string> GatewayList::list_urls(TimePoint now) const {
+  return list_entry_urls(rank_entries(now));
+}
+
+std::vector<std::string> GatewayList::list_urls_across_sites(TimePoint now) const {
+  return interleave_sites(rank_entries(now));
+}
+
+std::string GatewayList::get_site(const std::string& url) const {
+  const auto entry = std::ranges::find(entries_, url, &GatewayEntry::url);
+  return entry == entries_.end() ? url : entry->site;
+}
+
+void GatewayList::demote_site(TimePoint now, const std::string& url) {
+  demote_gateway(now, url);
+  site_failure_times_[get_site(url)] = now;
+}
+
+void GatewayList::add_failure(TimePoint now, const std::string& url) {
+  const std::string site = get_site(url);
+  const bool is_second_failure = std::ranges::any_of(entries_, [&](const GatewayEntry& other) {
+    return other.url != url && other.site == site &&
+           get_failure_time(gateway_failure_times_, other.url, now) != TimePoint::min();
+  });
+  is_second_failure ? demote_site(now, url) : demote_gateway(now, url);
+}
+
+void GatewayList::remove_gateway(const std::string& url) {
+  std::erase_if(entries_, [&](const GatewayEntry& entry) { return entry.url == url; });
+}
+
+void GatewayList::adopt_sites(const nlohmann::json& message) {
+  for (const nlohmann::json& gateway : message.at("gateways")) {
+    const auto entry =
+        std::ranges::find(entries_, gateway.at("url").get<std::string>(), &GatewayEntry::url);
+    if (entry != entries_.end()) entry->site = gateway.at("site");
+  }
+}
+
+void GatewayList::adopt_gateways(const nlohmann::json& message, Random& random) {
+  GatewayEntry sender;
+  entries_.clear();
+  for (const nlohmann::json& gateway : message.at("gateways")) {
+    (gateway.at("name") == message.at("gateway") ? sender : entries_.emplace_back()) = {
+        gateway.at("url"), gateway.at("site")};
+  }
+  std::ranges::shuffle(entries_, random);
+  std::ranges::stable_partition(
+      entries_, [&](const GatewayEntry& entry) { return entry.site == sender.site; });
+  entries_.push_back(sender);
+}
+
+}  // namespace listcast::browser

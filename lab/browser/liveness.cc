@@ -1,0 +1,73 @@
+#include "lab/browser/liveness.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace listcast::browser {
+namespace {
+
+constexpr Duration kSilenceTimeout = 375ms;
+constexpr Duration kRunningGatewayTimeout = 750ms;
+constexpr Duration kInterruptionTimeout = 1s;
+constexpr Duration kHandshakeTimeout = 2s;
+constexpr size_t kMaxUnheardTickCount = 6;
+constexpr int kMinAnswerCount = 2;
+constexpr Duration kIsolationReportTimeout = 6s;
+constexpr Duration kMinMoveDelay = 1s;
+constexpr Duration kMaxMoveDelay = 30s;
+
+}  // namespace
+
+void Liveness::add_sample(TimePoint now, bool has_received, bool has_sent) {
+  if (has_received) media_time = now;
+  if (has_sent) send_times_.push_back(now);
+  if (send_times_.size() > kMaxUnheardTickCount) send_times_.pop_front();
+}
+
+void Liveness::add_heartbeat(TimePoint now, Duration silence) {
+  is_uplink_silent =
+      send_times_.size() == kMaxUnheardTickCount && send_times_.front() > now - silence;
+}
+
+bool Liveness::has_media(TimePoint now) const {
+  return is_established && !is_uplink_silent && now - media_time < kInterruptionTimeout;
+}
+
+bool Liveness::is_suspect(TimePoint now) const {
+  if (!is_established) return now - start_time >= kHandshakeTimeout;
+  return is_uplink_silent || now - media_time >= kSilenceTimeout;
+}
+
+FailoverAction FailoverPolicy::select_action(TimePoint now, const Liveness& active,
+                                             const Liveness* standby) {
+  using enum FailoverAction;
+  if (active.media_time == now) {
+    answer_count_ = 0;
+  } else if (standby != nullptr && standby->media_time == now) {
+    ++answer_count_;
+  }
+  if (!active.is_suspect(now)) {
+    suspicion_time_.reset();
+    return kNone;
+  }
+  if (!suspicion_time_) {
+    suspicion_time_ = now;
+    if (standby == nullptr) return kReplaceStandby;
+  }
+  if (standby == nullptr) return kNone;
+  const bool is_new = standby->start_time >= *suspicion_time_;
+  if (!is_new && (active.is_uplink_silent || standby->is_suspect(now))) return kReplaceStandby;
+  if (!standby->is_established || standby->is_suspect(now)) return kNone;
+  const bool has_timed_out = now - active.message_time >= kSilenceTimeout ||
+                             now - active.media_time >= kRunningGatewayTimeout;
+  return is_new || (has_timed_out && answer_count_ >= kMinAnswerCount) ? kUseStandby : kNone;
+}
+
+void Isolation::add_report(TimePoint now) {
+  if (now >= std::exchange(end_time_, now + kIsolationReportTimeout)) move_delay_ = {};
+  if (move_time_ != kNever) return;
+  move_time_ = now + move_delay_;
+  move_delay_ = std::min(2 * move_delay_ + kMinMoveDelay, kMaxMoveDelay);
+}
+
+}  // namespace listcast::browser

@@ -1,0 +1,62 @@
+// A port of web/client/liveness.ts and isolation.ts. All times are those of a session's ticks.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "base/time.h"
+
+namespace listcast::browser {
+
+// What has arrived on one connection, and when.
+class Liveness {
+ public:
+  explicit Liveness(TimePoint now) : start_time(now), media_time(now), message_time(now) {}
+
+  void add_sample(TimePoint now, bool has_received, bool has_sent);
+  // The gateway has received no datagram for `silence`.
+  void add_heartbeat(TimePoint now, Duration silence);
+  // Whether media flows in both directions, as far as a user could notice.
+  bool has_media(TimePoint now) const;
+  bool is_suspect(TimePoint now) const;
+
+  TimePoint start_time;
+  TimePoint media_time;
+  TimePoint message_time;
+  // Whether the DTLS handshake has completed.
+  bool is_established = false;
+  bool is_uplink_silent = false;
+
+ private:
+  std::deque<TimePoint> send_times_;
+};
+
+enum class FailoverAction : uint8_t { kNone, kReplaceStandby, kUseStandby };
+
+// A gateway has failed if it stays silent while another answers.
+class FailoverPolicy {
+ public:
+  // Called once per tick, after both samples. `standby` may be null.
+  FailoverAction select_action(TimePoint now, const Liveness& active, const Liveness* standby);
+  bool is_suspecting() const { return suspicion_time_.has_value(); }
+
+ private:
+  std::optional<TimePoint> suspicion_time_;
+  // The ticks in which only the standby has received anything, since the active one last did.
+  int answer_count_ = 0;
+};
+
+// A period in which the session's gateways reach no other member.
+class Isolation {
+ public:
+  bool is_move_due(TimePoint now) const { return now < end_time_ && now >= move_time_; }
+  void add_report(TimePoint now);
+  void handle_move() { move_time_ = kNever; }
+
+ private:
+  TimePoint end_time_;
+  TimePoint move_time_ = kNever;
+  Duration move_delay_{};
+};
+
+}  // namespace listcast::browser

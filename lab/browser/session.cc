@@ -1,0 +1,381 @@
+#include "lab/browser/session.h"
+
+#include <cmath>
+
+namespace listcast::browser {
+namespace {
+
+using nlohmann::json;
+using Codes = std::initializer_list<std::string_view>;
+
+constexpr Duration kTickInterval = 100ms;
+// For a second WebSocket to the active gateway, before the others are tried.
+constexpr Duration kSameGatewayTimeout = 1s;
+constexpr Duration kSignalingTimeout = 15s;
+constexpr Duration kReconnectionTimeout = 60s;
+constexpr Duration kHeartbeatInterval = 1s;
+constexpr Duration kStandbyRenewalInterval = 20s;
+// The interval doubles once every gateway has failed twice more.
+constexpr Duration kMinRetryInterval = 250ms;
+constexpr Duration kMaxRetryInterval = 1s;
+constexpr Duration kMaxStandbyRetryInterval = 8s;
+constexpr size_t kMaxSiteCountWithoutDirectory = 3;
+
+bool is_among(std::string_view code, Codes codes) {
+  return std::ranges::find(codes, code) != codes.end();
+}
+
+bool is_retryable(std::string_view code) {
+  return is_among(code, {"unreachable", "media_unreachable", "dtls_failed", "timeout", "draining",
+                         "gateway_full", "rate_limited", "internal_error", "invalid_record",
+                         "superseded", "directory_unavailable", "outcome_unknown"});
+}
+
+// It cancels the join of its own connection.
+json create_join_cancellation() {
+  return {{"type", "leave"}, {"attempt", 1}};
+}
+
+}  // namespace
+
+Session::Session(TimePoint now, Page& page, SessionOptions options, SessionListener& listener)
+    : page_(page),
+      options_(std::move(options)),
+      listener_(listener),
+      room_{options_.is_published},
+      gateways_(options_.gateway_urls),
+      tick_time_(now),
+      real_tick_time_(now) {
+  open_connections();
+}
+
+bool Session::is_ready() const {
+  return !record_.empty() && active_ && active_->is_joined && active_->is_negotiated();
+}
+
+void Session::send_media(TimePoint now, const MediaPacket& media) {
+  if (active_) active_->media.send_media(now, media);
+}
+
+uint64_t Session::set_excluded(const std::string& identity, bool is_excluded) {
+  room_.excluded_identities.erase(identity);
+  if (is_excluded) room_.excluded_identities.insert(identity);
+  ++room_.filter_version;
+  synchronize_connections();
+  return room_.filter_version;
+}
+
+void Session::leave_call(TimePoint now) {
+  if (has_ended_ || leave_) return;
+  // A page that doubts its gateway asks both.
+  if (active_ && !active_->liveness.is_suspect(tick_time_)) standby_.reset();
+  if (!record_.empty()) {
+    leave_.emplace(now, page_.network, gateways_.list_urls_across_sites(tick_time_),
+                   [this] { return create_leave_request(); });
+  } else {
+    json request = active_ && !active_->open_join.is_null() ? active_->open_join : abandoned_join_;
+    if (request.is_null()) return end_session("left");
+    request["type"] = "cancel_join";
+    leave_.emplace(now, page_.network, options_.gateway_urls, [request] { return request; });
+  }
+  for (GatewayConnection* connection : {active_.get(), standby_.get()}) {
+    if (connection == nullptr || !connection->is_open()) continue;
+    leave_->add_attempt(now, connection->release_websocket(),
+                        record_.empty() ? create_join_cancellation() : create_leave_request());
+  }
+  close_connections();
+}
+
+void Session::handle_datagram(TimePoint now, TimePoint arrival_time, uint16_t port_number,
+                              const SocketAddress& source, ByteView datagram) {
+  for (GatewayConnection* connection : {active_.get(), standby_.get()}) {
+    if (connection == nullptr || connection->get_port_number() != port_number) continue;
+    connection->handle_datagram(now, arrival_time, source, datagram);
+  }
+}
+
+void Session::handle_timeout(TimePoint now) {
+  read_messages(active_);
+  read_messages(standby_);
+  if (partition_search_) partition_search_->poll_probes(tick_time_);
+  if (const Duration elapsed_time = now - real_tick_time_; elapsed_time >= kTickInterval) {
+    real_tick_time_ = now;
+    tick_time_ += std::min(elapsed_time, kMaxTickDuration);
+    if (!has_ended_ && !leave_) handle_tick();
+  }
+  for (GatewayConnection* connection : {active_.get(), standby_.get()}) {
+    if (connection != nullptr) connection->media.handle_timeout(now);
+  }
+  if (const std::optional<bool> is_saved = leave_ ? leave_->poll_result(now) : std::nullopt) {
+    end_session(*is_saved ? "left" : "invalid_record");
+  }
+}
+
+TimePoint Session::get_next_deadline() const {
+  if (has_ended_) return kNever;
+  return std::min({real_tick_time_ + kTickInterval,
+                   active_ ? active_->media.get_next_deadline() : kNever,
+                   standby_ ? standby_->media.get_next_deadline() : kNever});
+}
+
+json Session::create_join_request() {
+  if (record_.empty()) return {{"type", "join"}, {"token", options_.token}};
+  return {{"type", "resume"}, {"record", record_}, {"attempt", ++attempt_count_}};
+}
+
+json Session::create_leave_request() {
+  return {{"type", "leave"}, {"record", record_}, {"attempt", ++attempt_count_}};
+}
+
+Session::Connection Session::create_connection(const std::string& url, json request) {
+  return std::make_unique<GatewayConnection>(page_, room_, tick_time_, listener_, url,
+                                             std::move(request));
+}
+
+void Session::activate_connection(Connection connection, json request) {
+  active_ = std::move(connection);
+  active_->activate_connection(std::move(request));
+  listener_.handle_gateway_change(active_->url);
+}
+
+void Session::synchronize_connections() {
+  if (active_) active_->synchronize_room();
+  if (standby_) standby_->synchronize_room();
+}
+
+// A failure replaces `connection`, and the loop continues with its successor.
+void Session::read_messages(Connection& connection) {
+  while (const std::optional<json> message =
+             connection ? connection->take_message() : std::nullopt) {
+    if (message->at("type") == "error" && message->at("fatal")) {
+      fail_connection(connection, message->at("code"));
+    } else if (connection == active_) {
+      handle_message(*message);
+    }
+  }
+}
+
+void Session::handle_message(const json& message) {
+  const std::string type = message.at(message.at("type") == "error" ? "code" : "type");
+  if (type == "resumption") {
+    adopt_record(message.at("record"));
+    for (const json& early_message : std::exchange(early_messages_, {})) {
+      handle_message(early_message);
+    }
+  } else if (record_.empty() && type == "gateways") {
+    gateways_.adopt_sites(message);
+  } else if (record_.empty()) {
+    // Until the record arrives, a failure leads to another join, and so to another member id.
+    early_messages_.push_back(message);
+  } else if (type == "draining") {
+    is_draining_ = true;
+  } else if (type == "isolated") {
+    handle_isolation();
+  } else if (type == "reachable") {
+    isolation_ = {};
+  } else if (type == "partitioned") {
+    if (!partition_search_) partition_search_.emplace(tick_time_, page_.network, active_->url);
+    partition_search_->add_report(tick_time_, gateways_.list_urls_across_sites(tick_time_),
+                                  record_);
+  } else if (type == "joined" || type == "gateways") {
+    gateways_.adopt_gateways(message, page_.random);
+    if (type != "joined" || std::exchange(has_reported_join_, true)) return;
+    listener_.handle_joined({message.at("member_id"),
+                             std::stoull(message.at("call_id").get<std::string>(), nullptr, 16),
+                             message.at("roster_version")});
+  } else if (type == "state_applied") {
+    listener_.handle_filter_applied(active_->get_applied_filter_version());
+  } else if (type == "participants" && room_.update_members(message)) {
+    listener_.handle_members(room_);
+    synchronize_connections();
+  }
+}
+
+void Session::adopt_record(const std::string& record) {
+  if (record_.empty()) media_time_ = tick_time_;
+  record_ = record;
+  attempt_count_ = 0;
+  if (tick_time_ >= standby_renewal_time_ && standby_ &&
+      standby_->send_message({{"type", "standby"}, {"record", record}})) {
+    standby_renewal_time_ = tick_time_ + kStandbyRenewalInterval;
+  }
+}
+
+void Session::handle_isolation() {
+  isolation_.add_report(tick_time_);
+  gateways_.demote_site(tick_time_, active_->url);
+  // The other gateways of the site are probably cut off too.
+  const std::string site = gateways_.get_site(active_->url);
+  if (standby_ && gateways_.get_site(standby_->url) == site &&
+      gateways_.get_site(gateways_.list_urls(tick_time_).front()) != site) {
+    standby_.reset();
+  }
+}
+
+void Session::handle_tick() {
+  if (active_) active_->handle_tick();
+  if (standby_) standby_->handle_tick();
+  check_timeouts();
+  apply_policy();
+  open_connections();
+  check_health();
+  if (tick_time_ < heartbeat_time_) return;
+  heartbeat_time_ = tick_time_ + kHeartbeatInterval;
+  // Heartbeats must not pile up behind a stall.
+  if (active_ && active_->is_joined &&
+      tick_time_ - active_->liveness.message_time < kHeartbeatInterval) {
+    active_->send_message({{"type", "heartbeat"}});
+  }
+}
+
+void Session::check_timeouts() {
+  if (standby_) {
+    const bool is_second_socket = active_ && standby_->url == active_->url &&
+                                  !standby_->is_open() && gateways_.get_size() > 1;
+    if (tick_time_ - std::max(standby_->liveness.media_time, standby_->liveness.message_time) >=
+        (is_second_socket ? kSameGatewayTimeout : kConnectionTimeout)) {
+      fail_connection(standby_, "unreachable");
+      retry_time_ = tick_time_;
+    }
+  }
+  if (active_ && tick_time_ - active_->liveness.message_time >=
+                     (active_->is_joined ? kSignalingTimeout : kConnectionTimeout)) {
+    fail_connection(active_, "unreachable");
+  }
+}
+
+void Session::apply_policy() {
+  if (!active_ || record_.empty()) return;
+  if (partition_search_ && !partition_search_->is_ongoing(tick_time_)) partition_search_.reset();
+  if (partition_search_ && target_url_.empty()) target_url_ = partition_search_->take_target_url();
+  const bool has_target = !target_url_.empty();
+  const FailoverAction action = policy_.select_action(tick_time_, active_->liveness,
+                                                      standby_ ? &standby_->liveness : nullptr);
+  if (action == FailoverAction::kUseStandby) {
+    fail_connection(active_, "media_unreachable");
+  } else if (action == FailoverAction::kReplaceStandby) {
+    if (standby_) gateways_.add_failure(tick_time_, standby_->url);
+    target_url_.clear();
+    standby_.reset();
+    failure_count_ = 0;
+    retry_time_ = {};
+    // The cause is probably at this end, and the gateway that has worked is the nearest.
+    if (active_->liveness.is_established) open_standby(active_->url);
+  } else if (has_target && (!standby_ || standby_->url != target_url_)) {
+    open_standby(target_url_);
+  } else if ((is_draining_ || has_target || isolation_.is_move_due(tick_time_)) && standby_ &&
+             standby_->liveness.has_media(tick_time_)) {
+    fail_connection(active_, "draining");
+  } else if (standby_ && standby_->url == active_->url && !policy_.is_suspecting() && !has_target) {
+    standby_.reset();
+  }
+}
+
+void Session::check_health() {
+  if (record_.empty() || has_ended_) return;
+  if (active_ && active_->is_joined && active_->liveness.has_media(tick_time_)) {
+    media_time_ = tick_time_;
+    if (has_standby()) failure_count_ = 0;
+  } else if (tick_time_ - media_time_ >= kReconnectionTimeout) {
+    end_session("unreachable");
+  }
+}
+
+void Session::open_connections() {
+  if (has_ended_ || tick_time_ < retry_time_ || (active_ && standby_)) return;
+  const bool is_suspect = policy_.is_suspecting();
+  if (active_ && (record_.empty() || (!active_->is_joined && !is_suspect))) return;
+  for (const std::string& url : gateways_.list_urls(tick_time_)) {
+    if (active_ && url == active_->url && !is_suspect) continue;
+    if (active_) return open_standby(url);
+    const json request = create_join_request();
+    return activate_connection(create_connection(url, request), request);
+  }
+}
+
+void Session::open_standby(const std::string& url) {
+  standby_renewal_time_ = tick_time_ + kStandbyRenewalInterval;
+  standby_.reset();
+  standby_ = create_connection(url, {{"type", "standby"}, {"record", record_}});
+}
+
+void Session::schedule_retry() {
+  const bool is_urgent = !active_ || policy_.is_suspecting();
+  const Duration delay =
+      from_seconds(std::min(std::ldexp(to_seconds(kMinRetryInterval),
+                                       static_cast<int>(failure_count_ / gateways_.get_size() / 2)),
+                            to_seconds(is_urgent ? kMaxRetryInterval : kMaxStandbyRetryInterval)));
+  retry_time_ = tick_time_ + page_.random.draw_duration(delay / 2, delay * 3 / 2);
+}
+
+void Session::fail_connection(Connection& connection, const std::string& code) {
+  const bool was_active = connection == active_;
+  Connection failed = std::move(connection);
+  // The gateway keeps a member whose record it has sent, although that may never have arrived.
+  if (!failed->open_join.is_null()) failed->send_message(create_join_cancellation());
+  if (is_among(code, {"draining", "gateway_full", "superseded"})) {
+    gateways_.demote_gateway(tick_time_, failed->url);
+  } else {
+    gateways_.add_failure(tick_time_, failed->url);
+  }
+  target_url_.clear();
+  if (!was_active) {
+    ++failure_count_;
+    return schedule_retry();
+  }
+  // The standby's failures must not delay the replacement of a connection that has worked.
+  if (failed->is_joined && failed->liveness.is_established) failure_count_ = 0;
+  listener_.handle_gateway_change("");
+  early_messages_.clear();
+  is_draining_ = false;
+  isolation_.handle_move();
+  partition_search_.reset();
+  policy_ = {};
+  if (record_.empty()) return handle_failed_join(*failed, code);
+  failed.reset();
+  replace_active_connection(code);
+}
+
+// Each gateway gets one attempt.
+void Session::handle_failed_join(const GatewayConnection& connection, const std::string& code) {
+  if (!connection.open_join.is_null()) abandoned_join_ = connection.open_join;
+  is_join_unresolved_ |= connection.is_joined ||
+                         (connection.has_sent_request &&
+                          is_among(code, {"outcome_unknown", "unreachable", "internal_error"}));
+  if (is_among(code, {"directory_unavailable", "outcome_unknown"})) {
+    sites_without_directory_.insert(gateways_.get_site(connection.url));
+    gateways_.demote_site(tick_time_, connection.url);
+  }
+  gateways_.remove_gateway(connection.url);
+  if (is_retryable(code) && gateways_.get_size() > 0 &&
+      sites_without_directory_.size() < kMaxSiteCountWithoutDirectory) {
+    return open_connections();
+  }
+  end_session(is_join_unresolved_ && !is_among(code, {"removed", "replaced"}) ? "outcome_unknown"
+                                                                              : code);
+}
+
+void Session::replace_active_connection(const std::string& code) {
+  if (!is_retryable(code)) return end_session(code);
+  const bool has_tried_all = ++failure_count_ >= gateways_.get_size();
+  if (standby_) return activate_connection(std::move(standby_), create_join_request());
+  retry_time_ = {};
+  if (has_tried_all && failure_count_ > 1) schedule_retry();
+  open_connections();
+}
+
+void Session::close_connections() {
+  if (active_) listener_.handle_gateway_change("");
+  active_.reset();
+  standby_.reset();
+  partition_search_.reset();
+}
+
+void Session::end_session(const std::string& code) {
+  has_ended_ = true;
+  close_connections();
+  leave_.reset();
+  listener_.handle_end(code);
+}
+
+}  // namespace listcast::browser
