@@ -154,9 +154,12 @@ bool Liveness::is_feedback_due(TimePoint now, Duration rtt, bool has_records) co
 
 uint8_t Liveness::begin_feedback(TimePoint now) {
   // Pending feedback is an answer or a notification. Asking for an answer to it would never end.
+  // It postpones the keepalive, though, and so replaces one that is due.
+  const bool is_keepalive =
+      !has_pending_feedback_ || (is_responsive_ && now >= last_receive_time_ + idle_interval_);
   const bool requests_answer =
       !sends_frequently(now) &&
-      (is_probing(now) || needs_acknowledgement_ || (sends_requests() && !has_pending_feedback_));
+      (is_probing(now) || needs_acknowledgement_ || (sends_requests() && is_keepalive));
   if (requests_answer && !is_awaiting_answer()) request_time_ = now;
   has_pending_feedback_ = needs_acknowledgement_ = false;
   last_feedback_time_ = now;

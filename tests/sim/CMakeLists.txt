@@ -49,6 +49,8 @@ foreach(seed 799 3006274 6011706)
 endforeach()
 # A known issue (README.md): `congestion` of a full downlink that drops nothing.
 add_test(NAME sim.seed_3009037 COMMAND listcast-sim --seed 3009037 --expect-failure P7)
+# The probes of an avoided link have suppressed its keepalive.
+add_test(NAME sim.seed_7049004 COMMAND listcast-sim --seed 7049004)
 # A replay expires at once; a relay's pause hides the age of an idle session's gaps.
 foreach(seed 6003652 1012)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})

@@ -207,6 +207,19 @@ TEST_F(LinkTest, IdleSessionCostsOneExchangePerInterval) {
   EXPECT_EQ(client.failure_count + server.failure_count, 0);
 }
 
+// As a relay does to measure an avoided link.
+TEST_F(LinkTest, UnansweredFeedbackDoesNotSuppressTheKeepalive) {
+  connect();
+  const size_t initial_count = server.port.datagram_count;
+  for (Duration elapsed{}; elapsed < 101s; elapsed += 20ms) {
+    client.session->send_feedback(network.now);
+    network.run_for(20ms);
+  }
+  EXPECT_EQ(client.session->get_statistics().epoch, 1);
+  EXPECT_EQ(client.failure_count + server.failure_count, 0);
+  EXPECT_EQ(server.port.datagram_count - initial_count, 10);
+}
+
 TEST_F(LinkTest, AnsweredProbeCostsOneExchange) {
   connect();
   network.run_for(1s);
