@@ -12,7 +12,8 @@ constexpr Duration kPollInterval = 250ms;
 }  // namespace
 
 history::Hop to_hop(const telemetry::PublishedHop& hop, const ParticipantAddresses& addresses) {
-  if (hop.hop_type == telemetry::HopType::kRelay) {
+  if (hop.hop_type == telemetry::HopType::kRelay ||
+      hop.hop_type == telemetry::HopType::kAllRelayLinks) {
     return {history::HopKind::kRelay, 0, hop.relay};
   }
   if (hop.hop_type == telemetry::HopType::kRelayLink) {

@@ -54,6 +54,11 @@ std::string describe_evidence(const json& event) {
     text += fmt::format(", {:.1f}% in the last {} s", event["recent"].value("loss_percent", 0.0),
                         event["recent"].at("window_s").dump());
   }
+  if (evidence.contains("uplink_queue_ms")) {
+    text +=
+        fmt::format(", delayed by {} ms in the uplink and {} ms in the downlink",
+                    evidence["uplink_queue_ms"].dump(), evidence.at("downlink_queue_ms").dump());
+  }
   const json drops = evidence.value("drops", json::object());
   for (const auto& drop : drops.items())
     text += fmt::format(", {} {}", drop.key(), drop.value().dump());
@@ -83,10 +88,11 @@ std::string describe_hop(const json& hop) {
     return fmt::format("link {} -> {}", get_text(hop, "from"), get_text(hop, "to"));
   }
   const std::string node = hop.at(hop.contains("gateway") ? "gateway" : "relay");
+  if (type == "all_relay_links") return "all links of relay " + node;
   if (!hop.contains("member")) return fmt::format("{} {}", type, node);
   const std::string client = describe_member(hop, "member", "identity");
-  return type == "uplink" ? fmt::format("uplink {} -> {}", client, node)
-                          : fmt::format("downlink {} -> {}", node, client);
+  if (type == "uplink") return fmt::format("uplink {} -> {}", client, node);
+  return fmt::format("{} {} -> {}", type == "client_queue" ? "queue" : "downlink", node, client);
 }
 
 std::string format_event_table(const json& events) {

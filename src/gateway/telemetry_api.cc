@@ -138,7 +138,7 @@ void write_telemetry_metrics(const GatewayTelemetry& telemetry, const std::strin
   for (const telemetry::Verdict& verdict : telemetry.list_verdicts(io::read_clock())) {
     const telemetry::HopType type = verdict.key.hop.type;
     ++counts[{telemetry::kVerdictKindNames[to_integer(verdict.key.kind)],
-              is_home_link(type) ? telemetry::kHopTypeNames[to_integer(type)] : "gateway"}];
+              is_client_hop(type) ? telemetry::kHopTypeNames[to_integer(type)] : "gateway"}];
   }
   for (const auto& [key, count] : counts) {
     writer.add_gauge("listcast_gateway_verdicts", "Active verdicts.", count,

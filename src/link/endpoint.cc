@@ -191,8 +191,8 @@ void Endpoint::send_reset(const SocketAddress& destination, uint32_t session_id)
 
 void Endpoint::dispatch_reset(TimePoint now, const SocketAddress& source, ByteView datagram) {
   const uint32_t peer_session_id = ByteReader(datagram).read<DataHeader>().session_id;
-  if (peer_session_id == kUnheardOutageNoticeId || peer_session_id == kHeardOutageNoticeId) {
-    return handler_.handle_outage_notice(now, source, peer_session_id == kHeardOutageNoticeId);
+  if (peer_session_id == kOutageNoticeId || peer_session_id == kOutageAnswerId) {
+    return handler_.handle_outage_notice(now, source, peer_session_id == kOutageAnswerId);
   }
   for (Session* session : initiated_sessions_) {
     if (session->peer_address_ == source) session->handle_reset(now, peer_session_id);
@@ -276,7 +276,7 @@ void Endpoint::remove_pending_session(const Session& session) {
 uint32_t Endpoint::generate_session_id(uint8_t slot) {
   while (true) {
     const uint32_t id = make_session_id(slot, random_());
-    if (id > make_session_id(slot, kHeardOutageNoticeId) && !sessions_.contains(id)) return id;
+    if (id > make_session_id(slot, kOutageAnswerId) && !sessions_.contains(id)) return id;
   }
 }
 

@@ -75,7 +75,7 @@ class EndpointHandler {
 
   // `source` has called Endpoint::send_outage_notice. That is not authenticated.
   virtual void handle_outage_notice(TimePoint /*now*/, const SocketAddress& /*source*/,
-                                    bool /*is_heard*/) {}
+                                    bool /*is_answer*/) {}
 
   // The peer's address changed and has been validated.
   virtual void handle_peer_migration(TimePoint /*now*/, Session& /*session*/) {}
@@ -154,9 +154,9 @@ class Endpoint {
     send_reset(address, make_session_id(slot, kStartAnnouncementId));
   }
 
-  // Tells `address`, without a session, that the link is down and whether its notices arrive.
-  void send_outage_notice(const SocketAddress& address, bool hears_peer) {
-    send_reset(address, hears_peer ? kHeardOutageNoticeId : kUnheardOutageNoticeId);
+  // Tells `address`, without a session, that the link is down, or answers its notice.
+  void send_outage_notice(const SocketAddress& address, bool is_answer) {
+    send_reset(address, is_answer ? kOutageAnswerId : kOutageNoticeId);
   }
 
   // Sends what is queued, tells the peer, and invalidates `session`.

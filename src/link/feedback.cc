@@ -122,10 +122,6 @@ FeedbackSample PathEstimator::read_frame(TimePoint arrival_time, TimePoint peer_
   return sample;
 }
 
-bool PathEstimator::is_feedback_late(const SessionStatistics& statistics) const {
-  return statistics.inbound_queue_delay > std::max(outbound_queue_delay_, kMaxFeedbackInterval);
-}
-
 void PathEstimator::add_rtt_sample(TimePoint now, Duration rtt, Duration inbound_delay,
                                    SessionStatistics& statistics) {
   statistics.latest_rtt = rtt;
@@ -144,7 +140,7 @@ void PathEstimator::add_rtt_sample(TimePoint now, Duration rtt, Duration inbound
   }
   min_rtts_[0] = std::min(min_rtts_[0], rtt);
   min_inbound_delays_[0] = std::min(min_inbound_delays_[0], inbound_delay);
-  outbound_queue_delay_ = rtt - get_min_rtt() - get_inbound_queue_delay(inbound_delay);
+  statistics.outbound_queue_delay = rtt - get_min_rtt() - get_inbound_queue_delay(inbound_delay);
 }
 
 }  // namespace listcast::link

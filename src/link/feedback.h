@@ -47,8 +47,6 @@ class PathEstimator {
     return inbound_delay -
            std::min({inbound_delay, min_inbound_delays_[0], min_inbound_delays_[1]});
   }
-  // Whether the inbound direction has a queue, and a longer one than the outbound direction.
-  bool is_feedback_late(const SessionStatistics& statistics) const;
   Duration get_min_rtt() const { return std::min(min_rtts_[0], min_rtts_[1]); }
   Duration get_rtt_variation() const { return rtt_variation_; }
   // Whether the round trip exceeds its minimum by more than a feedback interval.
@@ -98,7 +96,6 @@ class PathEstimator {
   LossAverage inbound_loss_;
   LossAverage outbound_loss_;
   LossAverage random_loss_;
-  Duration outbound_queue_delay_{};
   Duration rtt_variation_{};
   // Of the current and the previous window.
   std::array<Duration, 2> min_rtts_{Duration::max(), Duration::max()};

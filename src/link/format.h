@@ -21,9 +21,9 @@ enum class DatagramType : uint8_t {
 
 // A reset with this session id says that its sender has just started.
 inline constexpr uint32_t kStartAnnouncementId = 0;
-// These two say that the sender's link to the receiver is down, and whether it gets such notices.
-inline constexpr uint32_t kUnheardOutageNoticeId = 1;
-inline constexpr uint32_t kHeardOutageNoticeId = 2;
+// The first says that the sender's link to the receiver is down, and the second answers it.
+inline constexpr uint32_t kOutageNoticeId = 1;
+inline constexpr uint32_t kOutageAnswerId = 2;
 
 // The top byte of a session id is the slot.
 constexpr uint32_t make_session_id(uint8_t slot, uint32_t index) {

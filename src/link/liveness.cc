@@ -146,6 +146,12 @@ TimePoint Liveness::get_answer_deadline(Duration rtt, TimePoint earliest_time) c
                   is_probing_urgently(probe_time) ? probe_time : kNever);
 }
 
+// A single echo may be that of a datagram without the active flag.
+bool Liveness::receives_frequently() const {
+  return is_peer_active_ || (echoed_send_time_ >= active_since_ + kActiveDuration &&
+                             last_receive_time_ < active_until_);
+}
+
 bool Liveness::is_feedback_due(TimePoint now, Duration rtt, bool has_records) const {
   if (now >= get_feedback_time(rtt)) return true;
   return has_records && (sends_frequently(now) ? now >= last_feedback_time_ + kMinFeedbackInterval

@@ -122,6 +122,8 @@ class Liveness {
     return std::max(3 * longest_pause_, min_timeout);
   }
   TimePoint get_last_receive_time() const { return last_receive_time_; }
+  // Whether the peer was sending frequent feedback at get_last_receive_time.
+  bool receives_frequently() const;
 
  private:
   // Bridges the pauses between the packets of any live track.

@@ -126,6 +126,9 @@ class Session {
     return is_responsive() ? epoch_->arrivals.get_unconfirmed_gap_time() : kNever;
   }
   TimePoint get_last_receive_time() const { return liveness_.get_last_receive_time(); }
+  // See Liveness::receives_frequently.
+  bool receives_frequently() const { return liveness_.receives_frequently(); }
+  Duration get_keepalive_interval() const { return keepalive_interval_; }
 
   uint8_t get_slot() const { return link::get_slot(id_); }
   ByteView get_credential() const { return credential_; }

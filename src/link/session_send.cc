@@ -285,14 +285,11 @@ void Session::repair_lost_fragments(TimePoint now, std::vector<Fragment>& expire
 }
 
 void Session::report_expired(TimePoint now, std::span<const Fragment> expired) {
-  const bool is_feedback_late =
-      is_responsive() && is_window_closed_ && epoch_->estimator.is_feedback_late(statistics_);
   const uint8_t* previous_record = nullptr;
   for (const Fragment& fragment : expired) {
     if (fragment.loss_count == 0) {
       ++statistics_.dropped_record_count;
       statistics_.outage_drop_count += is_responsive() ? 0 : 1;
-      statistics_.late_feedback_drop_count += is_feedback_late ? 1 : 0;
     }
     const ByteView record = fragment.record.get_bytes();
     if (std::exchange(previous_record, record.data()) != record.data() && is_established()) {

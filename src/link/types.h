@@ -130,10 +130,8 @@ struct SessionStatistics {
   DirectionCounters outbound;        // As last reported by the peer, so only as honest as it is
   // Records that send_record refused, or that waited too long behind the pacer.
   uint64_t dropped_record_count = 0;
-  // Those of this epoch that expired while the session was down, and while a queue of the inbound
-  // direction delayed its feedback.
+  // Those of this epoch that expired while the session was down.
   uint64_t outage_drop_count = 0;
-  uint64_t late_feedback_drop_count = 0;
   // It begins with the handshake's estimate, which is too high after a repeated request.
   Duration smoothed_rtt{};
   // The latest measurement, which is 0 before the first, and when it ended.
@@ -141,6 +139,8 @@ struct SessionStatistics {
   TimePoint latest_rtt_time = TimePoint::min();
   // The newest inbound datagram's delay above the minimum of the last 10 to 20 s.
   Duration inbound_queue_delay{};
+  // The same for the outbound datagram that `latest_rtt` measures.
+  Duration outbound_queue_delay{};
   // The largest UDP payload that the path is known to carry.
   size_t max_datagram_size = 0;
   // Record bytes that were sent again, in this epoch.

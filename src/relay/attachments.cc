@@ -22,9 +22,10 @@ constexpr Duration kMoveDuration = 5s;
 constexpr Duration kMeasurementTimeout = telemetry::kWindowSeconds * 1s;
 static_assert(UplinkPolicer::kDecayInterval == telemetry::kSampleInterval);
 
-// A host sends to its own address from that address, unless the sender has bound another one.
-bool is_local_client(const SocketAddress& client, const SocketAddress& listen_address) {
-  return client.ip == (listen_address.is_wildcard() ? client.local_ip : listen_address.ip);
+// A failed client's retries are about a round trip and one sampling interval apart.
+TimePoint get_client_deadline(const link::Session& session) {
+  return session.get_last_receive_time() + session.get_statistics().latest_rtt +
+         telemetry::kSampleInterval + telemetry::kMaxHomeLinkQueueDelay;
 }
 
 }  // namespace
@@ -40,11 +41,7 @@ Attachments::Attachments(RelayId self, const RelayConfig& config,
       endpoint_({.max_queue_size = 1024 * 1024,
                  .max_paced_queue_size = 4 * 1024 * 1024,
                  .responder_id = to_integer(self)},
-                *this, sink, random) {
-  if (const cluster::RelayNode* node = config.topology->find_relay(self)) {
-    listen_address_ = node->client_address.get_listen_address();
-  }
-}
+                *this, sink, random) {}
 
 void Attachments::apply_config(const RelayConfig& config) {
   ticket_keys_ = config.keys.ticket;
@@ -186,8 +183,7 @@ void Attachments::discard_unsampled_outage(TimePoint now, const Attachment& atta
     return;
   const link::Session& session = *attachment.session;
   telemetry_.sample_link(now, attachment.hop, session.get_statistics(), /*is_responsive=*/true,
-                         session.get_peer_address(), /*is_idle=*/true,
-                         is_local_client(session.get_peer_address(), listen_address_));
+                         session.get_peer_address(), /*is_idle=*/true);
   telemetry_.discard_pending_loss(attachment.hop);
 }
 
@@ -363,7 +359,7 @@ void Attachments::sample_links(TimePoint now) {
     telemetry_.sample_link(now, attachment.hop, session.get_statistics(),
                            session.is_responsive() || !attachment.may_be_active,
                            session.get_peer_address(), attachment.is_idle,
-                           is_local_client(session.get_peer_address(), listen_address_));
+                           get_client_deadline(session));
   }
 }
 

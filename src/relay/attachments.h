@@ -92,6 +92,9 @@ class Attachments final : private link::EndpointHandler {
   void prefetch_downlink(CallId call, MemberId member) const {
     downlinks_.prefetch({call, member});
   }
+  void visit_sessions(const auto& visit) const {
+    for (const Attachment& attachment : attachments_) visit(attachment.hop, *attachment.session);
+  }
   size_t get_count() const { return attachments_.size(); }
   link::Endpoint& get_endpoint() { return endpoint_; }
 
@@ -155,7 +158,6 @@ class Attachments final : private link::EndpointHandler {
   MediaHandler& media_handler_;
   telemetry::RelayTelemetry& telemetry_;
   link::Endpoint endpoint_;
-  SocketAddress listen_address_;
   // A session's tag is its index here.
   std::vector<Attachment> attachments_;
   absl::flat_hash_map<std::pair<CallId, MemberId>, Downlink> downlinks_;

@@ -194,7 +194,7 @@ void Neighbors::handle_established(TimePoint now, link::Session& session) {
   Peer& peer = peers_[to_integer(neighbor)];
   if (peer.session != &session) close_link(now, neighbor);
   peer = {.session = &session, .idle_interval = get_idle_interval(routes_)};
-  session.set_idle_interval(now, peer.idle_interval);
+  set_idle_interval(now, session, peer.idle_interval);
   session.set_tag(to_integer(neighbor));
   LinkState& link = routes_.modify_link(neighbor);
   link.advertised_relays.clear();
@@ -276,7 +276,8 @@ void Neighbors::sample_links(TimePoint now) {
         statistics.sent_bytes >
         std::exchange(peer.sampled_sent_bytes, statistics.sent_bytes) + kLightLinkSampleSize;
     telemetry_.sample_link(now, telemetry::Hop::for_relay(link.neighbor), statistics,
-                           link.is_responsive, get_peer_address(link.neighbor));
+                           link.is_responsive, get_peer_address(link.neighbor), /*is_idle=*/false,
+                           get_peer_deadline(peer.session));
     send_outage_notice(now, link);
     if (link.is_held_down && now >= peer.failure_time + kHoldDownDuration) {
       routes_.modify_link(link.neighbor).is_held_down = false;

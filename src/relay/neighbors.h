@@ -84,7 +84,9 @@ class Neighbors final : private link::EndpointHandler {
   struct OutageNotices {
     TimePoint start_time = kNever;
     TimePoint send_time = TimePoint::min();
-    TimePoint receive_time = TimePoint::min();
+    // The neighbor has answered the latest notice, and this many in a row before it.
+    bool is_answered = false;
+    int answer_count = 0;
   };
 
   struct Peer {
@@ -164,8 +166,11 @@ class Neighbors final : private link::EndpointHandler {
 
   // neighbors_outages.cc
   // Does nothing while the link works, or until the next notice is due.
+  static void set_idle_interval(TimePoint now, link::Session& session, Duration interval);
+  // Returns when the next datagram of a control session, which may be null, is overdue.
+  static TimePoint get_peer_deadline(const link::Session* session);
   void send_outage_notice(TimePoint now, const LinkState& link);
-  void handle_outage_notice(TimePoint now, const SocketAddress& source, bool is_heard) override;
+  void handle_outage_notice(TimePoint now, const SocketAddress& source, bool is_answer) override;
 
   // neighbors_data_sessions.cc
   bool send_on_control_session(TimePoint now, RelayId neighbor, uint8_t type,

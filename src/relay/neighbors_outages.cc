@@ -1,8 +1,23 @@
 // How the two ends of a failed link learn which of its directions is dead. A session cannot show
 // that: it falls silent in both, and then expires.
+#include <utility>
+
 #include "relay/neighbors.h"
 
 namespace listcast::relay {
+
+// The keepalive bounds the pauses of a neighbor that hears datagrams, but no request among them.
+// The exchanges of a working link are more frequent, so it costs nothing there.
+void Neighbors::set_idle_interval(TimePoint now, link::Session& session, Duration interval) {
+  session.set_idle_interval(now, interval);
+  session.set_keepalive_interval(now, interval + kMinIdleInterval);
+}
+
+TimePoint Neighbors::get_peer_deadline(const link::Session* session) {
+  if (session == nullptr) return TimePoint::min();
+  return session->get_last_receive_time() + telemetry::kSampleInterval +
+         (session->receives_frequently() ? 0ns : session->get_keepalive_interval());
+}
 
 void Neighbors::send_outage_notice(TimePoint now, const LinkState& link) {
   OutageNotices& notices = peers_[to_integer(link.neighbor)].outage_notices;
@@ -14,16 +29,23 @@ void Neighbors::send_outage_notice(TimePoint now, const LinkState& link) {
   if (now < notices.send_time) return;
   const Duration interval = telemetry::get_outage_notice_interval(now - notices.start_time);
   notices.send_time = now + interval - telemetry::kSampleInterval / 2;
-  endpoint_.send_outage_notice(get_peer_address(link.neighbor),
-                               /*hears_peer=*/notices.receive_time >= now - 3 * interval);
+  notices.answer_count = std::exchange(notices.is_answered, false) ? notices.answer_count + 1 : 0;
+  endpoint_.send_outage_notice(get_peer_address(link.neighbor), /*is_answer=*/false);
 }
 
-void Neighbors::handle_outage_notice(TimePoint now, const SocketAddress& source, bool is_heard) {
+void Neighbors::handle_outage_notice(TimePoint now, const SocketAddress& source, bool is_answer) {
   if (!has_control_sessions()) return;
   for (const LinkState& link : routes_.get_links()) {
-    if (link.is_responsive || get_peer_address(link.neighbor) != source) continue;
-    peers_[to_integer(link.neighbor)].outage_notices.receive_time = now;
-    if (!is_heard) telemetry_.note_unheard_link(link.neighbor);
+    if (get_peer_address(link.neighbor) != source) continue;
+    OutageNotices& notices = peers_[to_integer(link.neighbor)].outage_notices;
+    if (is_answer) {
+      notices.is_answered = true;
+      continue;
+    }
+    if (!link.is_responsive) endpoint_.send_outage_notice(source, /*is_answer=*/true);
+    // If notices pass both ways, as between relays with different keys, they clear no direction.
+    if (notices.answer_count < link::kAttemptCount)
+      telemetry_.note_unheard_link(now, link.neighbor);
   }
 }
 

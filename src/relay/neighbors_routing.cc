@@ -163,8 +163,9 @@ void Neighbors::handle_advertisement(TimePoint now, RelayId neighbor,
   if (advertisement.version <= peer.advertisement_version) return;
   peer.advertisement_version = advertisement.version;
   if (advertisement.is_draining) telemetry_.note_neighbor_drain(now, neighbor);
-  peer.session->set_idle_interval(now, std::clamp<Duration>(advertisement.idle_interval_ms * 1ms,
-                                                            kMinIdleInterval, peer.idle_interval));
+  set_idle_interval(now, *peer.session,
+                    std::clamp<Duration>(advertisement.idle_interval_ms * 1ms, kMinIdleInterval,
+                                         peer.idle_interval));
   if (routes_.find_link(neighbor)->is_draining != advertisement.is_draining) {
     routes_.modify_link(neighbor).is_draining = advertisement.is_draining;
   }

@@ -74,6 +74,7 @@ class RelayCore final : private MediaHandler {
   // Whether the thread is behind, or has just been.
   bool is_overloaded(TimePoint now) const;
   size_t get_attachment_count() const { return attachments_.get_count(); }
+  const Attachments& get_attachments() const { return attachments_; }
   const RouteTable& get_routes() const { return neighbors_.get_routes(); }
   telemetry::RelayTelemetry& get_telemetry() { return telemetry_; }
 

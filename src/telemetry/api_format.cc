@@ -34,7 +34,7 @@ json format_window(const LossCount& count) {
   return result;
 }
 
-json format_evidence(const Verdict& verdict, bool has_residual) {
+json format_evidence(const Verdict& verdict, bool is_relay) {
   const Evidence& evidence = verdict.detail.total;
   json result = format_loss_count(evidence.count);
   result["window_s"] =
@@ -46,8 +46,14 @@ json format_evidence(const Verdict& verdict, bool has_residual) {
       const uint64_t count = evidence.drop_counts[index];
       if (count > 0) drops[std::string(kDropReasonNames[index])] = count;
     }
-  } else if (verdict.key.kind == VerdictKind::kLoss && has_residual) {
+  } else if (verdict.key.kind == VerdictKind::kLoss && is_relay) {
     result["residual"] = format_loss_count(evidence.residual);
+  }
+  // A gateway does not measure these delays.
+  if (const auto [uplink_delay, downlink_delay] = verdict.detail.max_queue_delays;
+      verdict.key.hop.type == HopType::kClientQueue && is_relay) {
+    result["uplink_queue_ms"] = std::lround(to_milliseconds(uplink_delay));
+    result["downlink_queue_ms"] = std::lround(to_milliseconds(downlink_delay));
   }
   if (evidence.worst_stream) result["worst_stream"] = format_stream_loss(*evidence.worst_stream);
   return result;
@@ -105,7 +111,7 @@ json ApiFormat::format_hop(const PathHop& hop, TimePoint time) const {
     result["gateway"] = gateway_name_;
     if (hop.type == HopType::kRelay) result["type"] = "gateway";
   }
-  if (hop.type != HopType::kRelay) {
+  if (is_client_hop(hop.type)) {
     result["call_id"] = format_call_id(hop.peer.call);
     result["member"] = to_integer(hop.peer.member);
   }
@@ -132,7 +138,7 @@ json ApiFormat::format_event(const Verdict& verdict) const {
   if (!verdict.detail.gateway_name.empty()) {
     event["hop"] = make_gateway_link(event["hop"], verdict.detail.gateway_name);
   }
-  if (is_home_link(hop.type)) {
+  if (is_client_hop(hop.type)) {
     event["hop"]["address"] = verdict.detail.client_address.to_string();
   }
   if (verdict.key.kind == VerdictKind::kSlow) {

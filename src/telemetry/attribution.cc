@@ -230,7 +230,7 @@ void Attribution::sample_neighbor(TimePoint now, RelayId relay, const LinkSample
   }
   neighbor.new_congestion.shed_count += increment.queue_drop_count;
   judge_link_congestion(now, relay, increment, is_working);
-  judge_link_outage(now, hop, increment, neighbor);
+  judge_link_outage(now, hop, sample, increment, neighbor);
   neighbor.inbound_calls.remove_idle_calls(now);
   neighbor.outbound_calls.remove_idle_calls(now);
 }
@@ -267,7 +267,7 @@ void Attribution::judge_link_congestion(TimePoint now, RelayId relay,
   for (const CallId call : congestion.calls) insert_call(call, detail->calls);
 }
 
-void Attribution::judge_link_outage(TimePoint now, const PathHop& hop,
+void Attribution::judge_link_outage(TimePoint now, const PathHop& hop, const LinkSample& sample,
                                     const LinkIncrement& increment, Neighbor& neighbor) {
   const bool is_unheard = std::exchange(neighbor.is_unheard, false) || increment.is_unheard;
   if (neighbor.outage_detector.add_sample(
@@ -278,23 +278,51 @@ void Attribution::judge_link_outage(TimePoint now, const PathHop& hop,
     neighbor.outbound_calls.copy_calls(neighbor.interrupted_calls);
   }
   const auto outage = neighbor.outage_detector.get_outage(now);
-  if (!outage) return;
-  if (outage->replaces_loss(now)) neighbor.meter.discard_pending_loss();
-  // The neighbor judges the other direction.
-  if (outage->is_outbound_only(now)) return;
-  // After one late answer, a distant neighbor's session needs this long to work again.
-  if (neighbor.meter.get_echo_time() > now - link::kRetryInterval - 2 * neighbor.meter.get_rtt())
-    return;
-  if (outage->follows_own_stall && now - outage->start_time < kReconnectTimeout) return;
-  VerdictDetail* detail =
-      verdicts_.extend_episode(now, {VerdictKind::kUnreachable, hop},
-                               {outage->inbound_time.value_or(outage->start_time), now});
-  if (!outage->follows_own_stall) detail->calls.merge(neighbor.interrupted_calls);
+  if (outage) {
+    if (outage->replaces_loss(now)) neighbor.meter.discard_pending_loss();
+    if (outage->follows_own_stall) neighbor.interrupted_calls.clear();
+    // After one late answer, a distant neighbor's session needs this long to work again.
+    const bool is_recovering =
+        neighbor.meter.get_echo_time() >
+            now - link::kRetryInterval - 2 * neighbor.meter.get_rtt() ||
+        (outage->follows_own_stall && now - outage->start_time < kReconnectTimeout);
+    // The neighbor judges the other direction.
+    const bool is_heard =
+        outage->inbound_time &&
+        now <= *outage->inbound_time +
+                   link::kAttemptCount *
+                       get_outage_notice_interval(*outage->inbound_time - outage->start_time);
+    if (!is_heard && !is_recovering) {
+      neighbor.silence = {HopType::kRelayLink,
+                          now >= std::max(sample.peer_deadline, neighbor.notice_deadline),
+                          {outage->inbound_time.value_or(outage->start_time), now}};
+    }
+  }
+  if (VerdictDetail* detail = evaluate_silence(now, hop.peer, increment, neighbor.silence)) {
+    detail->calls.merge(neighbor.interrupted_calls);
+  }
+  if (!outage || outage->inbound_time == now) neighbor.silence.reset();
 }
 
-void Attribution::note_unheard_link(RelayId neighbor) {
+VerdictDetail* Attribution::evaluate_silence(TimePoint now, const Hop& peer,
+                                             const LinkIncrement& increment,
+                                             std::optional<Silence>& silence) {
+  if (!silence) return nullptr;
+  const VerdictKey key{VerdictKind::kUnreachable, {silence->hop_type, relay_, peer}};
+  const uint64_t gap_count = silence->hop_type == HopType::kDownlink
+                                 ? increment.outbound_gap_count
+                                 : increment.unsettled_inbound.lost;
+  if (!silence->is_proven && gap_count < kMinLostCount && verdicts_.find_active(key) == nullptr) {
+    return nullptr;
+  }
+  return verdicts_.extend_episode(now, key, std::exchange(silence, std::nullopt)->period);
+}
+
+void Attribution::note_unheard_link(TimePoint now, RelayId neighbor) {
   const auto entry = neighbors_.find(neighbor);
-  if (entry != neighbors_.end()) entry->second.is_unheard = true;
+  if (entry == neighbors_.end()) return;
+  entry->second.is_unheard = true;
+  entry->second.notice_deadline = now + kMaxOutageNoticeInterval + kSampleInterval;
 }
 
 void Attribution::discard_pending_loss(const Hop& client) {
@@ -351,15 +379,17 @@ void Attribution::judge_relay_loss(TimePoint now) {
 }
 
 void Attribution::judge_relay_delay(TimePoint now, Duration max_delay) {
-  const std::optional<DelayMeter::Slowdown> slowdown = delay_meter_.finish_round(now, max_delay);
-  if (!slowdown) return;
-  VerdictDetail* detail =
-      verdicts_.extend_episode(now, {VerdictKind::kSlow, {HopType::kRelay, relay_}},
-                               {slowdown->time - slowdown->delay, slowdown->time});
-  detail->max_delay = std::max(detail->max_delay, slowdown->delay);
-  if (slowdown->time != now) return;
-  overload_time_ = now;
-  calls_.copy_calls(detail->calls);
+  const auto [relay, links] = delay_meter_.finish_round(now, max_delay);
+  if (relay && relay->time == now) overload_time_ = now;
+  for (const auto& [type, slowdown] :
+       {std::pair(HopType::kRelay, relay), std::pair(HopType::kAllRelayLinks, links)}) {
+    if (!slowdown) continue;
+    VerdictDetail* detail =
+        verdicts_.extend_episode(now, {VerdictKind::kSlow, {type, relay_}},
+                                 {slowdown->time - slowdown->delay, slowdown->time});
+    detail->max_delay = std::max(detail->max_delay, slowdown->delay);
+    if (slowdown->time == now) calls_.copy_calls(detail->calls);
+  }
 }
 
 void Attribution::add_affected_call(const PathHop& hop, const StreamLoss& loss) {

@@ -35,8 +35,8 @@ class Attribution {
   void sample_link(TimePoint now, const Hop& hop, const LinkSample& sample,
                    RelayCounters& counters);
   void add_link_congestion(RelayId neighbor, const LinkCongestion& congestion);
-  // The neighbor, whose link is down, has said that it does not hear this relay.
-  void note_unheard_link(RelayId neighbor);
+  // The neighbor's notice that their link is down has arrived.
+  void note_unheard_link(TimePoint now, RelayId neighbor);
   // Until remove_link, the verdicts on the links of `client` name this gateway.
   void set_gateway(const Hop& client, std::string name) {
     gateway_names_[client] = std::move(name);
@@ -117,6 +117,9 @@ class Attribution {
     LossCount inbound_total;
     bool is_responsive = false;
     LinkOutageDetector outage_detector;
+    std::optional<Silence> silence;
+    // Until this time, the neighbor may be between two outage notices.
+    TimePoint notice_deadline = TimePoint::min();
     RecentCalls inbound_calls;
     RecentCalls outbound_calls;
     CallSet interrupted_calls;  // By the latest outage
@@ -125,17 +128,11 @@ class Attribution {
   };
 
   struct Client {
-    HopType get_congested_hop_type() const {
-      return uplink_drop_surplus > 0 ? HopType::kUplink : HopType::kDownlink;
-    }
-
     LinkMeter meter;
     CongestionFilter congestion_filter;
     RawLoss congestion;
     LinkOutageDetector outage_detector;
-    // The drops of `congestion` that waited for feedback behind a queue of the uplink, less its
-    // other drops. Each sample with drops halves the weight of the earlier ones.
-    float uplink_drop_surplus = 0;
+    std::optional<Silence> silence;
     bool is_call_interrupted = false;  // By the latest outage
     bool is_responsive = true;
     SocketAddress address;
@@ -157,8 +154,15 @@ class Attribution {
                      RelayCounters& counters);
   void judge_link_congestion(TimePoint now, RelayId relay, const LinkIncrement& increment,
                              bool is_working);
-  void judge_link_outage(TimePoint now, const PathHop& hop, const LinkIncrement& increment,
-                         Neighbor& neighbor);
+  void judge_link_outage(TimePoint now, const PathHop& hop, const LinkSample& sample,
+                         const LinkIncrement& increment, Neighbor& neighbor);
+  // Returns the verdict on a dead direction of the client's link, or null.
+  VerdictDetail* judge_home_link_outage(TimePoint now, const Hop& hop, const LinkSample& sample,
+                                        const LinkIncrement& increment, Client& client);
+  // Raises or extends the `unreachable` verdict on a silent direction of the link to `peer`, if
+  // the silence is proven or `increment` has gaps in that direction. Otherwise returns null.
+  VerdictDetail* evaluate_silence(TimePoint now, const Hop& peer, const LinkIncrement& increment,
+                                  std::optional<Silence>& silence);
   void judge_relay_loss(TimePoint now);
   void judge_relay_delay(TimePoint now, Duration max_delay);
   void count_queue_drops(TimePoint now, const Hop& hop, bool is_responsive,

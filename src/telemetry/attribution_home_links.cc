@@ -7,6 +7,27 @@ namespace {
 // Clients leave an overloaded relay within this time, and their sessions then look like dead links.
 constexpr Duration kFailoverDuration = 5s;
 
+// Returns the direction of a failed home link that is silent.
+std::optional<Silence> find_silence(TimePoint now, const LinkOutageDetector::Outage& outage,
+                                    TimePoint peer_deadline) {
+  // A client that has reported a dead downlink retries rarely, so its silence means little.
+  const TimePoint inbound_time = outage.inbound_time.value_or(outage.start_time);
+  Silence silence{HopType::kUplink, now >= peer_deadline, {inbound_time, now}};
+  if (outage.inbound_time && now - inbound_time < kReconnectTimeout) {
+    if (now - inbound_time > 3 * get_outage_notice_interval(now - outage.start_time))
+      return std::nullopt;
+    // Each end of the period is known only to within a sample.
+    silence = {
+        HopType::kDownlink,
+        outage.unheard_time >= outage.start_time + kMaxHomeLinkQueueDelay + 2 * kSampleInterval,
+        {outage.start_time, inbound_time - outage.inbound_queue_delay}};
+  }
+  if (silence.period.end - silence.period.start < LinkOutageDetector::kMinOutageDuration) {
+    return std::nullopt;
+  }
+  return silence;
+}
+
 }  // namespace
 
 // A downlink that was congested before an overload still is.
@@ -20,15 +41,10 @@ void Attribution::count_queue_drops(TimePoint now, const Hop& hop, bool is_respo
   const CongestionFilter::Cause cause = client.congestion_filter.add_sample(
       now, is_working && drop_count > 0, get_overload_time(now, increment));
   const bool is_congested =
-      is_working && (cause == CongestionFilter::Cause::kCongestion ||
-                     verdicts_.find_active({VerdictKind::kCongestion,
-                                            {client.get_congested_hop_type(), relay_, hop}}));
+      is_working &&
+      (cause == CongestionFilter::Cause::kCongestion ||
+       verdicts_.find_active({VerdictKind::kCongestion, {HopType::kClientQueue, relay_, hop}}));
   const LossCount congestion{increment.outbound.sent + drop_count, is_congested ? drop_count : 0};
-  if (congestion.lost > 0) {
-    const bool is_first = client.congestion.raw.get_sum(now).lost == 0;
-    client.uplink_drop_surplus = (is_first ? 0 : client.uplink_drop_surplus / 2) +
-                                 2 * float(increment.late_feedback_drop_count) - float(drop_count);
-  }
   client.congestion.raw.add(now, congestion.sent, congestion.lost);
   client.congestion.periods.add_sample(now, congestion, {});
   const bool is_own_loss = is_working && !is_congested &&
@@ -58,11 +74,6 @@ void Attribution::sample_client(TimePoint now, const Hop& hop, const LinkSample&
   count_queue_drops(now, hop, is_responsive, increment, *client, counters);
   counters.uplink_total += increment.inbound;
   counters.downlink_total += increment.outbound;
-  // A local client bypasses the host's interface, and so may a gateway.
-  if (sample.statistics.latest_rtt_time >= now - kSampleInterval && !sample.is_local &&
-      !gateway_names_.contains(hop)) {
-    delay_meter_.add_client_rtt(sample.statistics.latest_rtt);
-  }
 
   const auto name_client = [&](VerdictDetail* detail) {
     if (detail == nullptr) return;
@@ -73,38 +84,43 @@ void Attribution::sample_client(TimePoint now, const Hop& hop, const LinkSample&
     detail->calls.insert(hop.call);
   };
   const auto evaluate_home_link = [&](VerdictKind kind, HopType type, const auto& loss) {
-    name_client(evaluate_hop(now, {kind, {type, relay_, hop}}, get_window_evidence(now, loss),
-                             loss.periods.get_latest()));
+    VerdictDetail* detail = evaluate_hop(now, {kind, {type, relay_, hop}},
+                                         get_window_evidence(now, loss), loss.periods.get_latest());
+    name_client(detail);
+    return detail;
   };
   evaluate_home_link(VerdictKind::kLoss, HopType::kUplink, client->meter.get_inbound());
   evaluate_home_link(VerdictKind::kLoss, HopType::kDownlink, client->meter.get_outbound());
-  evaluate_home_link(VerdictKind::kCongestion, client->get_congested_hop_type(),
-                     client->congestion);
+  VerdictDetail* congestion =
+      evaluate_home_link(VerdictKind::kCongestion, HopType::kClientQueue, client->congestion);
+  if (congestion != nullptr && increment.queue_drop_count > 0) {
+    auto& [uplink_delay, downlink_delay] = congestion->max_queue_delays;
+    uplink_delay = std::max(uplink_delay, sample.statistics.inbound_queue_delay);
+    downlink_delay = std::max(downlink_delay, sample.statistics.outbound_queue_delay);
+  }
+  name_client(judge_home_link_outage(now, hop, sample, increment, *client));
+}
 
-  if (client->outage_detector.add_sample(
-          now, {is_responsive, increment.unsettled_inbound, was_overloaded(now, kFailoverDuration),
-                increment.is_unheard, increment.has_two_way_traffic,
-                sample.statistics.inbound_queue_delay})) {
-    client->is_call_interrupted = calls_.has_call(hop.call);
+VerdictDetail* Attribution::judge_home_link_outage(TimePoint now, const Hop& hop,
+                                                   const LinkSample& sample,
+                                                   const LinkIncrement& increment, Client& client) {
+  if (client.outage_detector.add_sample(
+          now, {sample.is_responsive, increment.unsettled_inbound,
+                was_overloaded(now, kFailoverDuration), increment.is_unheard,
+                increment.has_two_way_traffic, sample.statistics.inbound_queue_delay})) {
+    client.is_call_interrupted = calls_.has_call(hop.call);
   }
-  const auto outage = client->outage_detector.get_outage(now);
-  if (!outage) return;
-  // Total silence is no evidence of loss, once it has lasted long enough to count as an outage.
-  if (outage->replaces_loss(now)) client->meter.discard_pending_loss();
-  if (outage->follows_own_stall || !client->is_call_interrupted) return;
-  // A client that has reported a dead downlink retries rarely, so its silence means little.
-  const TimePoint inbound_time = outage->inbound_time.value_or(outage->start_time);
-  const bool is_downlink = outage->inbound_time && now - inbound_time < kReconnectTimeout;
-  const HopType type = is_downlink ? HopType::kDownlink : HopType::kUplink;
-  const Period period = is_downlink
-                            ? Period{outage->start_time, inbound_time - outage->inbound_queue_delay}
-                            : Period{inbound_time, now};
-  if (period.end - period.start < LinkOutageDetector::kMinOutageDuration ||
-      (is_downlink && !outage->is_outbound_only(now))) {
-    return;
+  if (const auto outage = client.outage_detector.get_outage(now)) {
+    // Total silence is no evidence of loss, once it has lasted long enough to count as an outage.
+    if (outage->replaces_loss(now)) client.meter.discard_pending_loss();
+    if (const auto silence = find_silence(now, *outage, sample.peer_deadline);
+        silence && client.is_call_interrupted && !outage->follows_own_stall) {
+      client.silence = silence;
+    }
   }
-  name_client(
-      verdicts_.extend_episode(now, {VerdictKind::kUnreachable, {type, relay_, hop}}, period));
+  VerdictDetail* detail = evaluate_silence(now, hop, increment, client.silence);
+  if (sample.is_responsive) client.silence.reset();
+  return detail;
 }
 
 HopMeasurement Attribution::measure_downlink(TimePoint now, const Hop& client) const {
@@ -128,7 +144,7 @@ HopType Attribution::find_downlink_loss_cause(TimePoint now, const Hop& client) 
   const Client& state = *entry->second;
   return state.congestion.raw.get_sum(now).lost >
                  state.meter.get_outbound().residual.get_sum(now).lost
-             ? state.get_congested_hop_type()
+             ? HopType::kClientQueue
              : HopType::kDownlink;
 }
 

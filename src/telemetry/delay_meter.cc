@@ -34,26 +34,21 @@ bool DelayMeter::follows_stall(TimePoint now) const {
   return get_round_lateness(now) >= kSampleInterval || now - kStaleInputDuration <= stall_end_time_;
 }
 
-std::optional<DelayMeter::Slowdown> DelayMeter::finish_round(TimePoint now, Duration queue_delay) {
-  Duration delay = std::max(queue_delay, get_round_lateness(now));
+DelayMeter::Slowdowns DelayMeter::finish_round(TimePoint now, Duration queue_delay) {
+  const Duration delay = std::max(queue_delay, get_round_lateness(now));
   if (delay >= kSampleInterval) stall_end_time_ = now;
-  // A delay that all of several links share is in this host, or on a path that they all take.
-  const Duration shared_delay = link_count_ > 1 ? min_link_delay_ : 0s;
-  // Another thread's samples can miss a round, so those of the previous one count too.
-  const Duration previous_rtt =
-      std::exchange(previous_min_client_rtt_, min_client_rtt_.value_or(Duration::max()));
-  max_host_delay_ = std::exchange(min_client_rtt_, std::nullopt).value_or(max_host_delay_);
-  delay = std::max(delay, std::min({shared_delay, max_host_delay_, previous_rtt}));
-  if (shared_delay < kSlowDelay) max_host_delay_ = Duration::max();
+  if (std::exchange(is_round_slow_, false) || delay >= kSlowDelay) slowdowns_.relay = {now, delay};
+  // A slow relay's round trips include its own delay.
+  if (link_count_ > 1 && min_link_delay_ >= kSlowDelay && !slowdowns_.relay) {
+    slowdowns_.links = {now, min_link_delay_};
+  }
   round_time_ = now;
   link_count_ = 0;
   min_link_delay_ = Duration::max();
-
-  if (std::exchange(is_round_slow_, false) || delay >= kSlowDelay) latest_slowdown_ = {now, delay};
-  if (latest_slowdown_ && now - latest_slowdown_->time > kSlowVerdictTimeout) {
-    latest_slowdown_.reset();
+  for (std::optional<Slowdown>* slowdown : {&slowdowns_.relay, &slowdowns_.links}) {
+    if (*slowdown && now - (*slowdown)->time > kSlowVerdictTimeout) slowdown->reset();
   }
-  return latest_slowdown_;
+  return slowdowns_;
 }
 
 }  // namespace listcast::telemetry

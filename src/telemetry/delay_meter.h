@@ -1,4 +1,4 @@
-// The evidence that a relay is slow.
+// The evidence that a relay or its links are slow.
 #pragma once
 
 #include <optional>
@@ -21,23 +21,25 @@ class RttBaseline {
   std::optional<Duration> baseline_;
 };
 
-// Measures the delay that a relay adds: in its queues, by stalls of its process, or in its host.
+// Measures the delay that a relay adds in its queues or by stalls, and the delay that all its
+// links share. That one may be in its host, or on a path that they all take.
 class DelayMeter {
  public:
   struct Slowdown {
     TimePoint time;
     Duration delay{};
   };
+  // The latest of each kind, if it is recent.
+  struct Slowdowns {
+    std::optional<Slowdown> relay;
+    std::optional<Slowdown> links;
+  };
 
   // Adds one responsive neighbor's round-trip time above its baseline to this round.
   void add_link_delay(Duration delay);
-  // Adds a new measurement of a client's round trip, which is an upper bound of the host's delay.
-  void add_client_rtt(Duration rtt) {
-    min_client_rtt_ = std::min(min_client_rtt_.value_or(rtt), rtt);
-  }
   void mark_round_as_slow() { is_round_slow_ = true; }
-  // Returns the latest slowdown if it is recent. `queue_delay` is the round's longest wait.
-  std::optional<Slowdown> finish_round(TimePoint now, Duration queue_delay);
+  // `queue_delay` is the round's longest wait.
+  Slowdowns finish_round(TimePoint now, Duration queue_delay);
   // Whether the relay has just resumed from a stall long enough for its peers to give up sessions.
   bool follows_stall(TimePoint now) const;
 
@@ -48,11 +50,7 @@ class DelayMeter {
   bool is_round_slow_ = false;
   size_t link_count_ = 0;
   Duration min_link_delay_ = Duration::max();
-  std::optional<Duration> min_client_rtt_;
-  Duration previous_min_client_rtt_ = Duration::max();
-  // The latest `min_client_rtt_` since the links' shared delay began.
-  Duration max_host_delay_ = Duration::max();
-  std::optional<Slowdown> latest_slowdown_;
+  Slowdowns slowdowns_;
   TimePoint stall_end_time_ = TimePoint::min();
 };
 

@@ -245,8 +245,8 @@ LinkIncrement LinkMeter::add_sample(TimePoint now, const LinkSample& sample,
       subtract_saturating(statistics.dropped_record_count, previous.dropped_record_count);
   increment.outage_drop_count =
       subtract_saturating(statistics.outage_drop_count, previous.outage_drop_count);
-  increment.late_feedback_drop_count =
-      subtract_saturating(statistics.late_feedback_drop_count, previous.late_feedback_drop_count);
+  increment.outbound_gap_count =
+      subtract_saturating(count_missing(outbound), count_missing(previous.outbound));
   increment.inbound = inbound_.add_counters(now, inbound_count, inbound_gaps.settled_count,
                                             previous.inbound, statistics.inbound);
   increment.unsettled_inbound = {

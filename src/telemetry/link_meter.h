@@ -24,8 +24,8 @@ struct LinkSample {
   // The session has had no media within the loss window, so the age of its gaps is unknown, and
   // the next sample may come at any time.
   bool is_idle = false;
-  // The peer is a client on the relay's host.
-  bool is_local = false;
+  // Until this time, a queue or an idle peer explains that no datagram arrives.
+  TimePoint peer_deadline = TimePoint::min();
 };
 
 // Missing datagrams that this node has dropped itself.
@@ -45,12 +45,12 @@ struct LinkIncrement {
   LossCount outbound;
   // Like `inbound`, but with every gap at once, although a reordered datagram may still fill it.
   LossCount unsettled_inbound;
+  uint64_t outbound_gap_count = 0;
   // Each end has received most of the datagrams that it has learned of, and at least one.
   bool has_two_way_traffic = false;
   uint64_t queue_drop_count = 0;
-  // Two parts of `queue_drop_count`, see link::SessionStatistics.
+  // A part of `queue_drop_count`, see link::SessionStatistics.
   uint64_t outage_drop_count = 0;
-  uint64_t late_feedback_drop_count = 0;
   HostLoss host_loss;
   // What the peer's feedback has said of itself, and of the direction to it.
   bool has_peer_stalled = false;

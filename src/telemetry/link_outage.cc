@@ -27,6 +27,7 @@ bool LinkOutageDetector::add_sample(TimePoint now, const Sample& sample) {
     outage_->inbound_time = now;
     outage_->inbound_queue_delay = sample.inbound_queue_delay;
   }
+  if (sample.is_unheard) outage_->unheard_time = now - sample.inbound_queue_delay;
   return is_new;
 }
 

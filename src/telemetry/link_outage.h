@@ -9,10 +9,14 @@ namespace listcast::telemetry {
 // A session works again this long after its peer does, at the longest retry interval.
 inline constexpr Duration kReconnectTimeout = 12s;
 
-// Returns how often a relay tells a neighbor whether it hears it, once their link has been down
-// for `outage_duration`.
+// The queue of a full home link can hold a datagram this long without dropping it.
+inline constexpr Duration kMaxHomeLinkQueueDelay = 1s;
+
+inline constexpr Duration kMaxOutageNoticeInterval = kReconnectTimeout / 3;
+
+// Returns how often a relay tells a neighbor that their link is down, after `outage_duration`.
 constexpr Duration get_outage_notice_interval(Duration outage_duration) {
-  return std::clamp<Duration>(outage_duration / 4, kSampleInterval, kReconnectTimeout / 3);
+  return std::clamp<Duration>(outage_duration / 4, kSampleInterval, kMaxOutageNoticeInterval);
 }
 
 // Decides from a session's samples whether its link is dead, and in which direction.
@@ -36,11 +40,6 @@ class LinkOutageDetector {
   };
 
   struct Outage {
-    // Whether only the direction to the peer has failed.
-    bool is_outbound_only(TimePoint now) const {
-      return inbound_time &&
-             now - *inbound_time <= 3 * get_outage_notice_interval(now - start_time);
-    }
     bool replaces_loss(TimePoint now) const { return now - start_time > kMaxBlackoutDuration; }
 
     // The latest sample that showed both directions working.
@@ -53,6 +52,8 @@ class LinkOutageDetector {
     std::optional<TimePoint> inbound_time;
     // That sample's evidence on the direction to the peer was this old.
     Duration inbound_queue_delay{};
+    // When the peer last said that it does not hear this relay.
+    TimePoint unheard_time = TimePoint::min();
   };
 
   // Two samples in a row.
@@ -66,6 +67,14 @@ class LinkOutageDetector {
  private:
   std::optional<TimePoint> responsive_time_;
   std::optional<Outage> outage_;
+};
+
+// One direction of a link that has delivered nothing. A queue or an idle peer has the same effect,
+// so it is an outage only once it has outlasted those causes, or datagrams turn out to be missing.
+struct Silence {
+  HopType hop_type = HopType::kRelayLink;
+  bool is_proven = false;
+  Period period;
 };
 
 }  // namespace listcast::telemetry

@@ -167,17 +167,18 @@ void RelayTelemetry::consume_probe(const ReceivedProbe& probe, MemberId receiver
 
 void RelayTelemetry::sample_link(TimePoint now, const Hop& hop,
                                  const link::SessionStatistics& statistics, bool is_responsive,
-                                 const SocketAddress& peer_address, bool is_idle, bool is_local) {
+                                 const SocketAddress& peer_address, bool is_idle,
+                                 TimePoint peer_deadline) {
   if (!hop.is_client()) shared_->is_neighbor.at(to_integer(hop.relay)) = true;
   const std::lock_guard lock(shared_->mutex);
   report_counts(now);
-  attribution_.sample_link(now, hop, {statistics, is_responsive, peer_address, is_idle, is_local},
-                           counters_);
+  attribution_.sample_link(
+      now, hop, {statistics, is_responsive, peer_address, is_idle, peer_deadline}, counters_);
 }
 
-void RelayTelemetry::note_unheard_link(RelayId neighbor) {
+void RelayTelemetry::note_unheard_link(TimePoint now, RelayId neighbor) {
   const std::lock_guard lock(shared_->mutex);
-  attribution_.note_unheard_link(neighbor);
+  attribution_.note_unheard_link(now, neighbor);
 }
 
 void RelayTelemetry::set_gateway(const Hop& client, std::string gateway_name) {

@@ -145,9 +145,9 @@ class RelayTelemetry {
   // See LinkSample.
   void sample_link(TimePoint now, const Hop& hop, const link::SessionStatistics& statistics,
                    bool is_responsive, const SocketAddress& peer_address, bool is_idle = false,
-                   bool is_local = false);
+                   TimePoint peer_deadline = TimePoint::min());
   // See Attribution::note_unheard_link.
-  void note_unheard_link(RelayId neighbor);
+  void note_unheard_link(TimePoint now, RelayId neighbor);
   // `neighbor` has advertised that it drains.
   void note_neighbor_drain(TimePoint now, RelayId neighbor) { drain_times_[neighbor] = now; }
   // Returns the time of each neighbor's latest note_neighbor_drain.

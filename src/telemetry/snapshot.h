@@ -48,11 +48,13 @@ inline void insert_call(CallId call, CallSet& calls) {
 }
 
 struct VerdictDetail {
-  Evidence current;              // The loss window
-  Evidence peak;                 // The window with the most lost packets
-  Evidence total;                // The verdict's whole period
-  Duration max_delay{};          // For kSlow
-  SocketAddress client_address;  // For an uplink or a downlink
+  Evidence current;      // The loss window
+  Evidence peak;         // The window with the most lost packets
+  Evidence total;        // The verdict's whole period
+  Duration max_delay{};  // For kSlow
+  // For kClientQueue: the longest delays in the client's uplink and downlink during the drops.
+  std::pair<Duration, Duration> max_queue_delays;
+  SocketAddress client_address;  // For a client's hop
   std::string gateway_name;      // Empty unless that client is a gateway
   CallSet calls;
   // The source of the counts of `total`.
@@ -146,7 +148,7 @@ inline double compute_path_loss_ratio(const auto& hops, LossCount HopMeasurement
 inline double compute_residual_loss_ratio(const Trace& trace) {
   if (trace.receiver_count) return trace.receiver_count->get_ratio();
   std::vector<HopMeasurement> hops = trace.hops;
-  std::erase_if(hops, [](const HopMeasurement& hop) { return is_home_link(hop.hop.type); });
+  std::erase_if(hops, [](const HopMeasurement& hop) { return is_client_hop(hop.hop.type); });
   return compute_path_loss_ratio(hops, &HopMeasurement::residual);
 }
 

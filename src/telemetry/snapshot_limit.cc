@@ -14,7 +14,7 @@ size_t keep_worst(size_t limit, Episodes& episodes, const auto& get_severity) {
 }
 
 bool is_overlay_verdict(const Verdict& verdict) {
-  return !is_home_link(verdict.key.hop.type);
+  return !is_client_hop(verdict.key.hop.type);
 }
 
 }  // namespace

@@ -125,16 +125,24 @@ struct LossCount {
   friend bool operator==(const LossCount&, const LossCount&) = default;
 };
 
-enum class HopType : uint8_t { kUplink, kRelay, kRelayLink, kDownlink };
-inline constexpr std::array<std::string_view, 4> kHopTypeNames = {"uplink", "relay", "relay_link",
-                                                                  "downlink"};
+enum class HopType : uint8_t {
+  kUplink,
+  kRelay,
+  kRelayLink,
+  kDownlink,
+  // Only verdicts name these two: a relay's queue to one client, and all its relay links together.
+  kClientQueue,
+  kAllRelayLinks,
+};
+inline constexpr std::array<std::string_view, 6> kHopTypeNames = {
+    "uplink", "relay", "relay_link", "downlink", "client_queue", "all_relay_links"};
 
-constexpr bool is_home_link(HopType type) {
-  return type == HopType::kUplink || type == HopType::kDownlink;
+constexpr bool is_client_hop(HopType type) {
+  return type == HopType::kUplink || type == HopType::kDownlink || type == HopType::kClientQueue;
 }
 
 // One directed hop of a path. `relay` receives from `peer` on an uplink or a relay link, and sends
-// to it on a downlink. For kRelay, `peer` is empty.
+// to it on a downlink or from a queue. For the other types, `peer` is empty.
 struct PathHop {
   HopType type = HopType::kRelay;
   RelayId relay = kNoRelay;
@@ -146,12 +154,12 @@ struct PathHop {
 enum class VerdictKind : uint8_t {
   // The hop's own counters show drops, whether or not they were repaired.
   kLoss,
-  // The relay drops video that does not fit a relay link, or the rate that a client asked for, or
-  // whose feedback waits in the client's uplink. Not blame.
+  // The relay drops video that does not fit a relay link, or that expires in its queue to a client.
+  // Not blame.
   kCongestion,
   // The link or relay does not answer. Not blame.
   kUnreachable,
-  // The relay delays packets. Not blame.
+  // The relay delays packets, or the round trips of all its links have risen. Not blame.
   kSlow,
 };
 inline constexpr std::array<std::string_view, 4> kVerdictKindNames = {"loss", "congestion",

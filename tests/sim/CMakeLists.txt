@@ -28,17 +28,14 @@ foreach(seed 5388 11384 6018690 6022103 6031515 6032252)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})
 endforeach()
 # A known issue (README.md): extra traffic after a disturbance.
-foreach(seed 6008352 6013214)
-  add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed} --expect-failure Q5)
-endforeach()
-# Known issues (README.md): video gaps after a delay step and a cut, late loss, a second move, and a
-# verdict without a fault.
+add_test(NAME sim.seed_6013214 COMMAND listcast-sim --seed 6013214 --expect-failure Q5)
+add_test(NAME sim.seed_6008352 COMMAND listcast-sim --seed 6008352)
+# Known issues (README.md): video gaps after a delay step and a cut, late loss, and a second move.
 add_test(NAME sim.seed_7005576 COMMAND listcast-sim --seed 7005576 --expect-failure P5)
 add_test(NAME sim.seed_7060523 COMMAND listcast-sim --seed 7060523 --expect-failure site)
 add_test(NAME sim.seed_7023803 COMMAND listcast-sim --seed 7023803 --expect-failure Q5)
 add_test(NAME sim.seed_7096146 COMMAND listcast-sim --seed 7096146 --expect-failure P8)
 add_test(NAME sim.seed_7031182 COMMAND listcast-sim --seed 7031182 --expect-failure Q4)
-add_test(NAME sim.seed_7009245 COMMAND listcast-sim --seed 7009245 --expect-failure P7)
 # Behind a policer, a sender joins again during a fallback, or its relays return.
 foreach(seed 1852 2853 1204151 1204403)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})
@@ -47,8 +44,10 @@ endforeach()
 foreach(seed 799 3006274 6011706)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})
 endforeach()
-# A known issue (README.md): `congestion` of a full downlink that drops nothing.
-add_test(NAME sim.seed_3009037 COMMAND listcast-sim --seed 3009037 --expect-failure P7)
+# A full home link drops nothing, but delays video in the relay's queue, or is silent for a second.
+foreach(seed 3009037 7009245 7089047)
+  add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})
+endforeach()
 # The probes of an avoided link have suppressed its keepalive.
 add_test(NAME sim.seed_7049004 COMMAND listcast-sim --seed 7049004)
 # A replay expires at once; a relay's pause hides the age of an idle session's gaps.

@@ -18,41 +18,55 @@ const Process& find_peer(const Cluster& cluster, RelayId self, const telemetry::
                             &Process::get_host);
 }
 
+// A drop, a rule or an interruption of `peer`, in either direction between it and `relay`.
+bool has_link_fault(const FaultyNetwork& network, const Process& relay, const Process& peer,
+                    SimTime since) {
+  const auto has_fault = [&](size_t from, size_t to) {
+    return network.has_drop(from, to, since) || network.has_rule(from, to, since);
+  };
+  return !peer.has_run_since(since) || has_fault(relay.get_host(), peer.get_host()) ||
+         has_fault(peer.get_host(), relay.get_host());
+}
+
+// Whether the client's home link explains drops in a queue to it. A client asks each new relay for
+// the rate that its downlink has had from the previous one.
+bool is_home_link_disturbed(const Cluster& cluster, const Process& client, SimTime since) {
+  const FaultyNetwork& network = cluster.network;
+  return network.has_congestion(client.get_host(), lab::Direction::kUp, since) ||
+         network.has_congestion(client.get_host(), lab::Direction::kDown, since) ||
+         std::ranges::any_of(cluster.relays, [&](const RelayProcess& source) {
+           return network.has_drop(source.get_host(), client.get_host(), since);
+         });
+}
+
 // A `loss` verdict needs a drop in its own direction. A link's silence or delay may come from
-// either direction, or from either end. A home link's `congestion` also needs evidence in its own
-// direction.
+// either direction, or from either end. A verdict on a queue needs all the drops that it reports
+// in that queue, and a cause on the client's link.
 bool is_justified(const Cluster& cluster, const RelayProcess& relay,
                   const telemetry::Verdict& verdict) {
   const SimTime since = cluster.world.get_time() - Duration(lab::check::kBlameMemoryNs);
   const bool is_loss = verdict.key.kind == telemetry::VerdictKind::kLoss;
   const HopType type = verdict.key.hop.type;
+  if (type == HopType::kClientQueue &&
+      relay.count_queue_drops(verdict.key.hop.peer, since) <
+          std::max<uint64_t>(1, verdict.detail.current.count.lost)) {
+    return false;
+  }
   if (!is_loss && !relay.has_run_since(since)) return true;
+  if (type == HopType::kRelay) return relay.has_drop(since);
   const FaultyNetwork& network = cluster.network;
-  // A rule for all of a relay's traffic stands for its host.
-  if (type == HopType::kRelay) {
-    return relay.has_drop(since) ||
-           (!is_loss && network.has_rule(relay.get_host(), relay.get_host(), since));
+  if (type == HopType::kAllRelayLinks) {
+    return std::ranges::all_of(cluster.relays, [&](const RelayProcess& peer) {
+      return &peer == &relay || has_link_fault(network, relay, peer, since);
+    });
   }
   const Process& peer = find_peer(cluster, relay.get_id(), verdict);
-  size_t from = peer.get_host();
-  size_t to = relay.get_host();
-  if (type == HopType::kDownlink) std::swap(from, to);
-  const bool has_fault =
-      network.has_drop(from, to, since) ||
-      (!is_loss && (network.has_rule(from, to, since) || !peer.has_run_since(since)));
-  if (has_fault || is_loss) return has_fault;
-  const bool has_reverse_fault =
-      network.has_drop(to, from, since) || network.has_rule(to, from, since);
-  if (verdict.key.kind != telemetry::VerdictKind::kCongestion || !telemetry::is_home_link(type))
-    return has_reverse_fault;
-  // An uplink's queue delays the feedback for which the relay's video waits.
-  if (type == HopType::kUplink) return network.has_congestion(from, lab::Direction::kUp, since);
-  // A client asks each new relay for the rate that its downlink has had from the previous one.
-  const auto has_downlink_drop = [&](const RelayProcess& source) {
-    return network.has_drop(source.get_host(), to, since);
-  };
-  return has_reverse_fault && (network.has_congestion(to, lab::Direction::kDown, since) ||
-                               std::ranges::any_of(cluster.relays, has_downlink_drop));
+  if (is_loss) {
+    return type == HopType::kDownlink ? network.has_drop(relay.get_host(), peer.get_host(), since)
+                                      : network.has_drop(peer.get_host(), relay.get_host(), since);
+  }
+  return has_link_fault(network, relay, peer, since) ||
+         (type == HopType::kClientQueue && is_home_link_disturbed(cluster, peer, since));
 }
 
 }  // namespace

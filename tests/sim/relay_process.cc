@@ -124,6 +124,36 @@ void RelayProcess::run_round(size_t thread_index) {
     drop_time_ = get_world().get_time();
   }
   shed_count_ += shed_count - std::exchange(thread.shed_count, shed_count);
+  // Reading every session in every round would be slow.
+  const uint64_t congestion_count =
+      telemetry.get_drop_count(telemetry::DropReason::kDownlinkCongestion);
+  if (std::exchange(thread.downlink_congestion_count, congestion_count) != congestion_count) {
+    record_queue_drops(*thread.core);
+  }
+}
+
+void RelayProcess::record_queue_drops(const relay::RelayCore& core) {
+  core.get_attachments().visit_sessions(
+      [&](const telemetry::Hop& client, const link::Session& session) {
+        ClientQueue& queue = client_queues_[client];
+        const uint64_t count = session.get_statistics().dropped_record_count;
+        const uint64_t previous_count = std::exchange(queue.drop_count, count);
+        // A new session's counter starts at 0.
+        if (count != previous_count) {
+          queue.drops.emplace_back(get_world().get_time(),
+                                   count > previous_count ? count - previous_count : count);
+        }
+      });
+}
+
+uint64_t RelayProcess::count_queue_drops(const telemetry::Hop& client, SimTime time) const {
+  const auto queue = client_queues_.find(client);
+  if (queue == client_queues_.end()) return 0;
+  uint64_t total_count = 0;
+  for (const auto& [drop_time, count] : queue->second.drops) {
+    if (drop_time >= time) total_count += count;
+  }
+  return total_count;
 }
 
 TimePoint RelayProcess::Thread::get_next_deadline() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 
 #include "relay/relay_core.h"
@@ -23,6 +24,8 @@ class RelayProcess final : public Process {
   }
   // Whether it has had a socket overflow, or has discarded a record, at or after `time`.
   bool has_drop(SimTime time) const { return drop_time_ >= time; }
+  // Returns the records that its queues to `client` have dropped at or after `time`.
+  uint64_t count_queue_drops(const telemetry::Hop& client, SimTime time) const;
   // What GET /v1/verdicts would return. Only while it runs, and with one thread.
   std::vector<telemetry::PublishedVerdict> list_verdicts() const;
   // Modeled from the datagrams of all its processes so far.
@@ -50,9 +53,16 @@ class RelayProcess final : public Process {
     std::array<uint64_t, 2> unreported_overflow_counts{};
     uint64_t shed_count = 0;
     uint64_t queue_overflow_count = 0;
+    uint64_t downlink_congestion_count = 0;
     TimePoint busy_end_time;
     TimePoint load_period_start;
     Duration busy_duration{};  // Since load_period_start.
+  };
+
+  struct ClientQueue {
+    // The counter of the client's current session.
+    uint64_t drop_count = 0;
+    std::vector<std::pair<SimTime, uint64_t>> drops;
   };
 
   void create_core() override;
@@ -62,6 +72,7 @@ class RelayProcess final : public Process {
   TimePoint get_next_deadline() const override;
   void send_datagram(uint16_t port, const SocketAddress& destination, ByteView bytes) override;
   void run_round(size_t thread_index);
+  void record_queue_drops(const relay::RelayCore& core);
   void charge_datagram();
   void report_load(Thread& thread);
   void move_random_slots();
@@ -82,6 +93,7 @@ class RelayProcess final : public Process {
   uint64_t overflow_count_ = 0;
   uint64_t shed_count_ = 0;
   SimTime drop_time_ = SimTime::min();
+  std::map<telemetry::Hop, ClientQueue> client_queues_;
 };
 
 }  // namespace listcast::sim

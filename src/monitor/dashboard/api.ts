@@ -9,10 +9,11 @@ export interface LossCount {
 export type Hop =
   | { type: "relay_link"; from: string; to: string }
   | { type: "relay"; relay: string }
+  | { type: "all_relay_links"; relay: string }
   | { type: "unknown" }
   | { type: "gateway"; gateway: string }
   | { type: "gateway_link"; from: string; to: string; gateway: string }
-  | ({ type: "uplink" | "downlink"; call_id: string; member: number; identity?: string }
+  | ({ type: "uplink" | "downlink" | "client_queue"; call_id: string; member: number; identity?: string }
     & ({ relay: string } | { gateway: string }));
 
 export interface Event {
@@ -27,6 +28,8 @@ export interface Event {
     residual?: LossCount;
     worst_stream?: LossCount;
     drops?: Record<string, number>;
+    uplink_queue_ms?: number;
+    downlink_queue_ms?: number;
   };
   recent?: LossCount & { window_s: number };
   flow?: { sender: number; receiver: number; sender_identity?: string; receiver_identity?: string };

@@ -21,8 +21,10 @@ function HopName({ hop }: { hop: Hop }) {
   if (hop.type === "gateway_link") return <>link {hop.from} → {hop.to}</>;
   const node = "gateway" in hop ? hop.gateway : <RelayLink name={hop.relay} />;
   if (hop.type === "relay" || hop.type === "gateway") return <>{hop.type} {node}</>;
+  if (hop.type === "all_relay_links") return <>all links of relay {node}</>;
   const client = <bdi>{hop.identity ?? `member ${hop.member}`}</bdi>;
-  return hop.type === "uplink" ? <>uplink {client} → {node}</> : <>downlink {node} → {client}</>;
+  if (hop.type === "uplink") return <>uplink {client} → {node}</>;
+  return <>{hop.type === "client_queue" ? "queue" : "downlink"} {node} → {client}</>;
 }
 
 function Evidence({ event }: { event: Event }) {
@@ -36,6 +38,10 @@ function Evidence({ event }: { event: Event }) {
   const parts = [`${formatLoss(evidence)} in ${evidence.window_s} s`];
   if (evidence.residual) parts.push(`${formatPercent(evidence.residual.loss_percent)} after repair`);
   if (recent) parts.push(`${formatPercent(recent.loss_percent)} in the last ${recent.window_s} s`);
+  const { uplink_queue_ms: uplinkDelay, downlink_queue_ms: downlinkDelay = 0 } = evidence;
+  if (uplinkDelay !== undefined) {
+    parts.push(`delayed by ${formatCount(uplinkDelay)} ms in the uplink and ${formatCount(downlinkDelay)} ms in the downlink`);
+  }
   for (const [reason, count] of Object.entries(evidence.drops ?? {})) {
     parts.push(`${reason.replaceAll("_", " ")} ${formatCount(count)}`);
   }

@@ -56,7 +56,7 @@ TEST_F(GatewayTelemetryTest, NamesEachFaultOfAHomeLink) {
   EXPECT_THAT(list_verdicts(),
               UnorderedElementsAre(Pair(VerdictKind::kLoss, HopType::kUplink),
                                    Pair(VerdictKind::kLoss, HopType::kDownlink),
-                                   Pair(VerdictKind::kCongestion, HopType::kDownlink)));
+                                   Pair(VerdictKind::kCongestion, HopType::kClientQueue)));
   const BrowserHops hops = telemetry.list_hops(now, kCall).at(0);
   EXPECT_EQ(hops.uplink.count, (telemetry::LossCount{500, 8}));
   EXPECT_EQ(hops.gateway.count, (telemetry::LossCount{1200, 0}));

@@ -1,5 +1,4 @@
 // A queue that drops nothing causes no verdict on another hop.
-#include "tests/support/known_issue.h"
 #include "tests/support/loss_report.h"
 #include "tests/unit/relay/attribution_fixture.h"
 
@@ -7,7 +6,12 @@ namespace listcast::relay {
 namespace {
 
 using ::testing::ElementsAre;
+using ::testing::Gt;
 using ::testing::IsEmpty;
+using ::testing::Lt;
+using ::testing::Pair;
+
+constexpr telemetry::PathHop kLinksOfRelay1{telemetry::HopType::kAllRelayLinks, RelayId{1}};
 
 class DelayAttributionTest : public AttributionTest {
  protected:
@@ -66,6 +70,16 @@ class DelayAttributionTest : public AttributionTest {
     return hops;
   }
 
+  // Returns the delays in the receiver's uplink and downlink of the only `congestion` verdict.
+  std::pair<Duration, Duration> get_congestion_delays() {
+    EXPECT_THAT(list_hops(VerdictKind::kCongestion),
+                ElementsAre(get_home_hop(HopType::kClientQueue, *receiver)));
+    for (const auto& verdict : get_relay(2).core->get_telemetry().list_verdicts(network.now, {})) {
+      if (verdict.key.kind == VerdictKind::kCongestion) return verdict.detail.max_queue_delays;
+    }
+    return {};
+  }
+
   // Translates the sender's address to `local_address`, and delays all other output of relay 1.
   void delay_host_beside_local_client(const SocketAddress& local_address) {
     Duration host_delay = 0ms;
@@ -88,26 +102,24 @@ class DelayAttributionTest : public AttributionTest {
   }
 };
 
-TEST_F(DelayAttributionTest, VideoThatWaitsForQueuedFeedbackIsCongestionOfTheUplink) {
+TEST_F(DelayAttributionTest, VideoThatWaitsForQueuedFeedbackIsCongestionWithTheUplinksDelay) {
   overload_link(receiver->port.uplink);
-  EXPECT_THAT(list_hops(VerdictKind::kCongestion),
-              ElementsAre(get_home_hop(HopType::kUplink, *receiver)));
+  EXPECT_THAT(get_congestion_delays(), Pair(Gt(500ms), Lt(20ms)));
 }
 
-TEST_F(DelayAttributionTest, DegradationByQueuedFeedbackNamesTheDownlinkWhoseQueueDropped) {
+TEST_F(DelayAttributionTest, DegradationByQueuedFeedbackNamesTheQueue) {
   EXPECT_THAT(list_hops_degraded_by_overload(receiver->port.uplink),
-              ElementsAre(get_home_hop(HopType::kDownlink, *receiver)));
+              ElementsAre(get_home_hop(HopType::kClientQueue, *receiver)));
 }
 
-TEST_F(DelayAttributionTest, DegradationByAQueuedDownlinkNamesTheDownlink) {
+TEST_F(DelayAttributionTest, DegradationByAQueuedDownlinkNamesTheQueue) {
   EXPECT_THAT(list_hops_degraded_by_overload(receiver->port.downlink),
-              ElementsAre(get_home_hop(HopType::kDownlink, *receiver)));
+              ElementsAre(get_home_hop(HopType::kClientQueue, *receiver)));
 }
 
-TEST_F(DelayAttributionTest, VideoThatWaitsForAQueuedDownlinkIsCongestionOfTheDownlink) {
+TEST_F(DelayAttributionTest, VideoThatWaitsForAQueuedDownlinkIsCongestionWithItsDelay) {
   overload_link(receiver->port.downlink);
-  EXPECT_THAT(list_hops(VerdictKind::kCongestion),
-              ElementsAre(get_home_hop(HopType::kDownlink, *receiver)));
+  EXPECT_THAT(get_congestion_delays(), Pair(Lt(20ms), Gt(500ms)));
 }
 
 TEST_F(DelayAttributionTest, VideoForAnIdleClientWhoseUplinkIsDownIsNoCongestion) {
@@ -121,33 +133,32 @@ TEST_F(DelayAttributionTest, VideoForAnIdleClientWhoseUplinkIsDownIsNoCongestion
   EXPECT_THAT(list_hops(VerdictKind::kCongestion), IsEmpty());
 }
 
-TEST_F(DelayAttributionTest, RelayWhoseClientsSeeNoDelayIsNotSlow) {
+TEST_F(DelayAttributionTest, DelayOfARelaysLinksDoesNotNameTheRelay) {
   send_audio(2s);
   delay_datagrams(200ms, [&](const Datagram& datagram) {
     return datagram.source == get_relay(1).peer_port.address;
   });
   send_audio(kAttributionTimeout);
-  EXPECT_THAT(list_hops(VerdictKind::kSlow), IsEmpty());
+  EXPECT_THAT(list_hops(VerdictKind::kSlow), ElementsAre(kLinksOfRelay1));
 }
 
-TEST_F(DelayAttributionTest, RelayWhoseHostDelaysAllDatagramsIsSlow) {
+TEST_F(DelayAttributionTest, LinksOfAHostThatDelaysAllDatagramsAreSlow) {
   send_audio(2s);
   delay_datagrams(200ms, [&](const Datagram& datagram) {
     return datagram.source.ip == get_relay(1).peer_port.address.ip;
   });
   send_audio(kAttributionTimeout);
-  EXPECT_THAT(list_hops(VerdictKind::kSlow), ElementsAre(get_relay_hop(1)));
+  EXPECT_THAT(list_hops(VerdictKind::kSlow), ElementsAre(kLinksOfRelay1));
 }
 
 TEST_F(DelayAttributionTest, LocalClientDoesNotHideTheDelayOfItsHost) {
   delay_host_beside_local_client(get_relay(1).client_port.address.with_port(50'000));
-  EXPECT_THAT(list_hops(VerdictKind::kSlow), ElementsAre(get_relay_hop(1)));
+  EXPECT_THAT(list_hops(VerdictKind::kSlow), ElementsAre(kLinksOfRelay1));
 }
 
 TEST_F(DelayAttributionTest, ClientInAContainerDoesNotHideTheDelayOfItsHost) {
   delay_host_beside_local_client(SocketAddress::from_ipv4(0xac110002, 50'000));
-  listcast::testing::expect_known_issue(
-      [&] { EXPECT_THAT(list_hops(VerdictKind::kSlow), ElementsAre(get_relay_hop(1))); });
+  EXPECT_THAT(list_hops(VerdictKind::kSlow), ElementsAre(kLinksOfRelay1));
 }
 
 // The client waits for the answer to its first datagram, and reports a silence meanwhile.

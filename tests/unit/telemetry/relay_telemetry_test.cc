@@ -261,7 +261,7 @@ class CongestionTest : public RelayTelemetryTest {
     });
   }
 
-  const VerdictKey congestion{VerdictKind::kCongestion, {HopType::kDownlink, kRelay, kClient}};
+  const VerdictKey congestion{VerdictKind::kCongestion, {HopType::kClientQueue, kRelay, kClient}};
 };
 
 TEST_F(CongestionTest, OverloadOfTheRelayIsNoCongestionOfADownlink) {
@@ -356,6 +356,7 @@ class OutageTest : public RelayTelemetryTest {
     run_rounds(round_count, [&] {
       statistics.inbound.expected_count += received_count + missing_count;
       statistics.inbound.received_count += received_count;
+      statistics.peer_silence_report_count += received_count > missing_count ? 1 : 0;
       for (const Hop& hop : {neighbor, kClient})
         telemetry.sample_link(now, hop, statistics, false, {});
     });
@@ -451,7 +452,7 @@ TEST_F(OutageTest, ReportsQueueDelayWithoutDropsAsSlow) {
   EXPECT_THAT(telemetry.list_verdicts(now), IsEmpty());
 }
 
-TEST_F(OutageTest, ReportsADelayAsItsOwnOnlyIfAllLinksShareIt) {
+TEST_F(OutageTest, ReportsADelayOfItsLinksOnlyIfAllShareIt) {
   const auto run_with_rtts = [&](Duration first_rtt, Duration second_rtt) {
     run_rounds(4, [&] {
       telemetry.sample_link(now, neighbor, {.smoothed_rtt = first_rtt, .latest_rtt = first_rtt},
@@ -464,7 +465,8 @@ TEST_F(OutageTest, ReportsADelayAsItsOwnOnlyIfAllLinksShareIt) {
   run_with_rtts(150ms, 500ms);
   EXPECT_THAT(list_verdict_keys(), IsEmpty());
   run_with_rtts(350ms, 500ms);
-  EXPECT_THAT(list_verdict_keys(), ::testing::ElementsAre(slow_relay));
+  EXPECT_THAT(list_verdict_keys(), ::testing::ElementsAre(VerdictKey{
+                                       VerdictKind::kSlow, {HopType::kAllRelayLinks, kRelay}}));
 }
 
 TEST_F(OutageTest, RttEstimatesOfRepeatedHandshakesAreNoDelay) {
@@ -479,19 +481,25 @@ TEST_F(OutageTest, RttEstimatesOfRepeatedHandshakesAreNoDelay) {
   EXPECT_THAT(list_verdict_keys(), IsEmpty());
 }
 
-TEST_F(OutageTest, ClientSampleThatMissesARoundStillBoundsTheHostsDelay) {
-  const auto sample_relay_links = [&](Duration rtt) {
-    for (const Hop& hop : {neighbor, Hop::for_relay(RelayId{3})})
-      telemetry.sample_link(now, hop, {.smoothed_rtt = rtt, .latest_rtt = rtt}, true, {});
-  };
-  run_rounds(2, [&] {
-    sample_relay_links(10ms);
-    telemetry.sample_link(now, kClient, {.latest_rtt = 10ms, .latest_rtt_time = now}, true, {});
-  });
-  run_rounds(1, [&] { sample_relay_links(300ms); });
-  EXPECT_THAT(list_verdict_keys(), IsEmpty());
-  run_rounds(1, [&] { sample_relay_links(300ms); });
-  EXPECT_THAT(list_verdict_keys(), ::testing::ElementsAre(slow_relay));
+TEST_F(OutageTest, ShortSilenceIsAnOutageOnlyIfDatagramsAreMissing) {
+  for (const uint64_t missing_count : {0, 20}) {
+    run_working_rounds(6);
+    const TimePoint start_time = now;
+    run_rounds(3, [&] {
+      for (const Hop& hop : {neighbor, kClient})
+        telemetry.sample_link(now, hop, statistics, false, {}, false, start_time + 2s);
+    });
+    EXPECT_THAT(list_verdict_keys(), IsEmpty());
+    statistics.inbound.expected_count += missing_count;
+    run_working_rounds(1);
+    ASSERT_EQ(list_verdict_keys().size(), missing_count > 0 ? 2 : 0);
+    for (const Verdict& verdict : telemetry.list_verdicts(now)) {
+      EXPECT_EQ(verdict.key.kind, VerdictKind::kUnreachable);
+      EXPECT_EQ(verdict.period.start, start_time);
+      EXPECT_EQ(verdict.period.end, start_time + 1500ms);
+      EXPECT_THAT(verdict.detail.calls, ::testing::ElementsAre(kClient.call));
+    }
+  }
 }
 
 TEST_F(OutageTest, GapOfAnIdleSessionIsLossOnlyIfItMissesARecord) {
