@@ -86,6 +86,11 @@ void ClientCore::suspend(TimePoint now) {
   implementation_->suspend(now);
 }
 
+void ClientCore::abandon_failed_relays(TimePoint now) {
+  if (MediaSession* session = implementation_->find_media_session())
+    session->abandon_failed_relays(now);
+}
+
 bool ClientCore::is_superseded() const {
   const MediaSession* media_session = implementation_->find_media_session();
   return media_session != nullptr && media_session->is_superseded();

@@ -104,6 +104,10 @@ class ClientCore {
   // Adopts a newer cluster file without a rejoin, and leaves relays that it no longer lists.
   void set_topology(TimePoint now, std::shared_ptr<const topology::Topology> topology);
 
+  // Sends a close frame for each relay session that has failed, for a driver that still has another
+  // way to those relays. The sessions keep trying to reconnect.
+  void abandon_failed_relays(TimePoint now);
+
   // Resumption: another core, on any host, continues the membership without a directory request.
 
   // Returns the member's secrets, roster, filter and tracks. Empty unless the state is kJoined.
@@ -111,7 +115,8 @@ class ClientCore {
   // Instead of join; the state is kJoined at once. `attempt` counts the uses of `state` from 1. The
   // options have the token of `state`. Throws std::invalid_argument.
   void resume(TimePoint now, const std::string& state, uint32_t attempt);
-  // Ends this core's part in the membership, without a leave.
+  // Ends this core's part in the membership, without a leave, and closes its media sessions. The
+  // relays take a core that is destroyed with open ones for a dead uplink.
   void suspend(TimePoint now);
   // Whether another member claims to know a later resumption of this one.
   bool is_superseded() const;

@@ -94,6 +94,10 @@ class MediaSession final : private link::EndpointHandler {
   ErrorCode set_repair_timeout(MemberId sender, uint8_t track_id, Duration timeout);
   // Sends what is queued and tells the relays and peers. Only the destructor may follow.
   void close_sessions(TimePoint now);
+  // See ClientCore::abandon_failed_relays.
+  void abandon_failed_relays(TimePoint now) {
+    endpoint_.abandon_failed_sessions(now, kRelaySessionTag);
+  }
 
   void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram,
                        Duration read_delay);

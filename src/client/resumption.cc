@@ -149,6 +149,7 @@ void ClientCore::Implementation::resume(TimePoint now, const std::string& bytes,
 
 void ClientCore::Implementation::suspend(TimePoint now) {
   if (current_ != nullptr) end_membership();
+  lingering_ = nullptr;
   process_events(now);
 }
 

@@ -108,6 +108,13 @@ void Endpoint::close(TimePoint now, Session& session) {
   destroy_session(now, session);
 }
 
+void Endpoint::abandon_failed_sessions(TimePoint now, uint64_t tag) {
+  for (Session* session : initiated_sessions_) {
+    if (session->get_tag() == tag && session->is_established() && !session->is_responsive())
+      session->send_control(now, session->peer_address_, ControlType::kClose, 0);
+  }
+}
+
 void Endpoint::handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram,
                                Duration read_delay) {
   measure_local_delay(now, read_delay);

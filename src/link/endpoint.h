@@ -161,6 +161,9 @@ class Endpoint {
 
   // Sends what is queued, tells the peer, and invalidates `session`.
   void close(TimePoint now, Session& session);
+  // Tells the peer of each failed session from connect() with `tag` to close its end. This end
+  // stays, and reconnects once the peer answers it with a reset.
+  void abandon_failed_sessions(TimePoint now, uint64_t tag);
   // close() hands its sessions to `repeater`, which outlives the endpoint.
   void set_close_repeater(CloseRepeater& repeater) { close_repeater_ = &repeater; }
   // Sessions report the drops in `log`, which outlives the endpoint, to their peers.

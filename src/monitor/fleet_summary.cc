@@ -153,7 +153,7 @@ json list_relay_links(const Fleet& fleet, const std::string& relay_name) {
   });
 }
 
-json count_fleet_states(const Fleet& fleet) {
+json count_fleet_states(const Fleet& fleet, const json& verdicts) {
   const std::string fingerprint = cluster::compute_fingerprint(fleet.get_access().config);
   std::map<std::string, size_t> relay_counts;
   std::vector<std::string> stale_relays;
@@ -168,7 +168,7 @@ json count_fleet_states(const Fleet& fleet) {
   visit_links(fleet, [&](const Link& link) { ++link_counts[link.state]; });
   std::map<std::string, size_t> verdict_counts;
   size_t home_link_verdict_count = fleet.count_omitted_verdicts();
-  for (const json& verdict : fleet.list_verdicts()) {
+  for (const json& verdict : verdicts) {
     ++(verdict.at("hop").contains("member") ? home_link_verdict_count
                                             : verdict_counts[verdict.at("kind")]);
   }
@@ -179,14 +179,14 @@ json count_fleet_states(const Fleet& fleet) {
           {"home_link_verdict_count", home_link_verdict_count}};
 }
 
-void write_fleet_metrics(const Fleet& fleet, admin::MetricsWriter& writer) {
+void write_fleet_metrics(const Fleet& fleet, const json& verdicts, admin::MetricsWriter& writer) {
   for (const cluster::RelayNode& relay : fleet.get_access().config.relays) {
     writer.add_gauge("listcast_monitor_relay_up", "0 if the relay failed two polls in a row.",
                      !fleet.get_poller(relay.name).get_report().is_unreachable,
                      {{"relay", relay.name}, {"site", relay.site}});
   }
   std::map<admin::Labels, size_t> counts = {{{{"kind", "loss"}, {"hop", "relay"}}, 0}};
-  for (const json& verdict : fleet.list_verdicts()) {
+  for (const json& verdict : verdicts) {
     ++counts[{{"kind", verdict.at("kind")}, {"hop", verdict.at("hop").at("type")}}];
   }
   for (const auto& [labels, count] : counts) {

@@ -18,8 +18,9 @@ nlohmann::json list_relay_links(const Fleet& fleet, const std::string& relay_nam
 
 // Counts relays and links by state, and verdicts by kind. Lists the relays that run on another
 // cluster file.
-nlohmann::json count_fleet_states(const Fleet& fleet);
+nlohmann::json count_fleet_states(const Fleet& fleet, const nlohmann::json& verdicts);
 
-void write_fleet_metrics(const Fleet& fleet, admin::MetricsWriter& writer);
+void write_fleet_metrics(const Fleet& fleet, const nlohmann::json& verdicts,
+                         admin::MetricsWriter& writer);
 
 }  // namespace listcast::monitor

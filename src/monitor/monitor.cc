@@ -169,9 +169,15 @@ json Monitor::get_status(const HttpRequest&) const {
           {"keys_fingerprint", keys_fingerprint_}};
 }
 
+json Monitor::list_active_verdicts(const Fleet& fleet) const {
+  json verdicts = fleet.list_verdicts();
+  resolver_.erase_former_member_silences(verdicts);
+  return verdicts;
+}
+
 json Monitor::get_health(const HttpRequest&) const {
   const std::shared_ptr<Fleet> fleet = get_fleet();
-  json health = count_fleet_states(*fleet);
+  json health = count_fleet_states(*fleet, list_active_verdicts(*fleet));
   health.update(get_nodes()->summarize_health(*fleet));
   health.update({{"cluster", fleet->get_access().config.name},
                  {"has_telemetry", fleet->get_access().config.relay.telemetry},
@@ -182,8 +188,7 @@ json Monitor::get_health(const HttpRequest&) const {
 json Monitor::list_verdicts(const HttpRequest& request) const {
   const uint64_t limit = request.get_integer_parameter("limit", kMaxResultCount, kMaxResultCount);
   const std::shared_ptr<Fleet> fleet = get_fleet();
-  json verdicts = fleet->list_verdicts();
-  resolver_.erase_former_member_silences(verdicts);
+  json verdicts = list_active_verdicts(*fleet);
   const size_t omitted_count = fleet->count_omitted_verdicts();
   const size_t total_count = verdicts.size() + omitted_count;
   auto& rows = verdicts.get_ref<json::array_t&>();
@@ -263,7 +268,8 @@ json Monitor::get_relay_status(const HttpRequest& request) const {
 }
 
 void Monitor::write_metrics(admin::MetricsWriter& writer) const {
-  write_fleet_metrics(*get_fleet(), writer);
+  const std::shared_ptr<Fleet> fleet = get_fleet();
+  write_fleet_metrics(*fleet, list_active_verdicts(*fleet), writer);
   get_nodes()->write_metrics(*get_fleet(), writer);
   writer.add_counter("listcast_monitor_history_errors_total", "Failed writes to the history.",
                      history_.get_error_count());

@@ -41,6 +41,8 @@ class Monitor {
  private:
   void add_routes();
   nlohmann::json get_status(const admin::HttpRequest& request) const;
+  // What every table, count and metric shows.
+  nlohmann::json list_active_verdicts(const Fleet& fleet) const;
   nlohmann::json get_health(const admin::HttpRequest& request) const;
   nlohmann::json list_verdicts(const admin::HttpRequest& request) const;
   nlohmann::json list_history(const admin::HttpRequest& request) const;

@@ -119,7 +119,8 @@ void ClientNetwork::observe_core(TimePoint now, const client::ClientCore& core) 
   if (site_.empty() && primary != nullptr) site_ = primary->site;
 }
 
-void ClientNetwork::handle_timeout(TimePoint now) {
+void ClientNetwork::handle_timeout(TimePoint now, client::ClientCore& core) {
+  selector_.use_retiring_tunnel(now, [&] { core.abandon_failed_relays(now); });
   selector_.handle_timeout(now);
   poller_.handle_timeout(now);
 }

@@ -56,7 +56,7 @@ class ClientNetwork final : public DatagramSink, private tunnel::TransportSelect
 
   // Call it after the core has run.
   void observe_core(TimePoint now, const client::ClientCore& core);
-  void handle_timeout(TimePoint now);
+  void handle_timeout(TimePoint now, client::ClientCore& core);
   TimePoint get_next_deadline() const;
 
   discovery::ListPoller& get_poller() { return poller_; }

@@ -92,7 +92,7 @@ void HostedClient::run_timers(Lock& lock) {
     core_.handle_timeout(now);
     dispatch_events(lock, now);
     network_.observe_core(io::read_clock(), core_);
-    network_.handle_timeout(io::read_clock());
+    network_.handle_timeout(io::read_clock(), core_);
   } catch (const std::exception& error) {
     handle_failure(lock, error);
   }
@@ -152,8 +152,11 @@ void HostedClient::release_listener(Lock& lock) {
   // The client is not finished, and so not destroyed, before is_released_ is set.
   wait_for_callback(lock);
   is_released_ = true;
-  if (auto message = catch_exception([&] { ensure_leave(io::read_clock()); }))
-    failure_message_ = std::move(message);
+  const auto stop_core = [&] {
+    ensure_leave(io::read_clock());
+    if (!has_failed()) core_.suspend(io::read_clock());
+  };
+  if (auto message = catch_exception(stop_core)) failure_message_ = std::move(message);
 }
 
 bool HostedClient::is_leaving() const {

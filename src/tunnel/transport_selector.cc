@@ -191,6 +191,15 @@ void TransportSelector::handle_close(TimePoint now, TunnelId id, const std::stri
   }
 }
 
+void TransportSelector::use_retiring_tunnel(TimePoint now, const std::function<void()>& send) {
+  for (const auto& [id, tunnel] : tunnels_) {
+    if (now < tunnel.close_time) continue;
+    const TunnelId current_id = std::exchange(current_id_, id);
+    send();
+    current_id_ = current_id;
+  }
+}
+
 void TransportSelector::handle_timeout(TimePoint now) {
   std::erase_if(tunnels_, [&](const auto& entry) { return now >= entry.second.close_time; });
   for (auto& [id, tunnel] : tunnels_) {

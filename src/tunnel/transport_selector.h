@@ -61,6 +61,9 @@ class TransportSelector {
   std::vector<Datagram> handle_message(TimePoint now, TunnelId id, std::string& bytes);
   void handle_close(TimePoint now, TunnelId id, const std::string& error);
 
+  // If handle_timeout(now) would close a former tunnel, calls `send` with that tunnel as the
+  // transport. It may be the only way to relays of the client, as to those of another IP version.
+  void use_retiring_tunnel(TimePoint now, const std::function<void()>& send);
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const;
   bool is_tunneled() const { return current_id_ != kUdp; }

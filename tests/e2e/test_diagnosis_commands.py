@@ -158,6 +158,26 @@ def test_leave_whose_close_is_lost_is_no_dead_link(make_cluster: Callable[..., C
         assert list_silences(RELAY, "/v1/verdicts", "verdicts")
         assert list_silences("monitor-0", "/v1/verdicts", "verdicts") == []
         assert list_silences("monitor-0", "/v1/history", "events") == []
+        assert cluster.fetch_json("monitor-0", "/v1/health")["home_link_verdict_count"] == 0
+
+
+def test_clients_that_exit_at_the_end_of_their_call_have_no_dead_uplink(
+    make_cluster: Callable[..., Cluster]
+) -> None:
+    def count_attachments() -> int:
+        return int(cluster.fetch_json(RELAY, "/v1/status")["attachment_count"])
+
+    cluster = make_cluster(site_count=1, relays_per_site=1, replica_count=1)
+    cluster.start_all()
+    with start_load(cluster, 1, sites=["site-0", "site-0"], has_backups=False) as load:
+        assert count_attachments() == 2
+        cluster.run_json("call", "end", CALL)
+        wait_until(lambda: all(member.client.get_state() == listcast.MembershipState.IDLE
+                               for member in load.members))
+    # An open attachment would stay for 35 s.
+    wait_until(lambda: count_attachments() == 0, 10)
+    events = cluster.fetch_json(RELAY, "/v1/events")["events"]
+    assert [event for event in events if event["kind"] == "unreachable"] == []
 
 
 def test_failover_that_clients_start_names_their_relay(

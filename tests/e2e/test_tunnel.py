@@ -204,7 +204,6 @@ def test_first_join_succeeds_at_a_long_round_trip(network: Network) -> None:
             assert result.outcome != listcast.RequestOutcome.REFUSED
 
 
-@pytest.mark.xfail(reason="its primary relay is left without notice", raises=pytest.fail.Exception)
 def test_return_to_udp_blames_no_uplink(network: Network) -> None:
     cluster = network.generate_cluster()
     # The home has only IPv4, so only a tunnel reaches the relays of its site.

@@ -130,15 +130,16 @@ TEST_F(FleetTest, AggregatesLinksByDirection) {
 }
 
 TEST_F(FleetTest, RelayWhoseStatusIsOverdueIsNotUp) {
-  ASSERT_TRUE(wait_until([&] { return count_fleet_states(fleet)["link_counts"]["up"] == 2; }));
+  ASSERT_TRUE(wait_until([&] { return count_fleet_states(fleet, {})["link_counts"]["up"] == 2; }));
   second.is_status_failing = true;
-  ASSERT_TRUE(wait_until([&] { return count_fleet_states(fleet)["relay_counts"]["up"] == 1; }));
+  ASSERT_TRUE(wait_until([&] { return count_fleet_states(fleet, {})["relay_counts"]["up"] == 1; }));
   EXPECT_TRUE(list_site_links(fleet, "site-a", "site-b")["links"].empty());
-  EXPECT_TRUE(wait_until([&] { return count_fleet_states(fleet)["link_counts"]["unknown"] == 1; }));
+  EXPECT_TRUE(
+      wait_until([&] { return count_fleet_states(fleet, {})["link_counts"]["unknown"] == 1; }));
 }
 
 TEST_F(FleetTest, ReloadKeepsTheObservationsAndReadsNoEventAgain) {
-  ASSERT_TRUE(wait_until([&] { return count_fleet_states(fleet)["relay_counts"]["up"] == 2; }));
+  ASSERT_TRUE(wait_until([&] { return count_fleet_states(fleet, {})["relay_counts"]["up"] == 2; }));
   first.refuse_requests();
   ASSERT_TRUE(wait_until([&] { return has_verdict(VerdictKind::kUnreachable, HopType::kRelay); }));
   const Fleet next_fleet(fleet.get_access(), 20ms, &fleet);
