@@ -85,7 +85,6 @@ FeedbackSample PathEstimator::read_frame(TimePoint arrival_time, TimePoint peer_
                                          SessionStatistics& statistics) {
   // The counters never decrease, whatever the peer reports.
   DirectionCounters& outbound = statistics.outbound;
-  const DirectionCounters previous = outbound;
   for (const auto counter :
        {&DirectionCounters::expected_count, &DirectionCounters::received_count,
         &DirectionCounters::received_bytes, &DirectionCounters::lost_count,
@@ -97,14 +96,8 @@ FeedbackSample PathEstimator::read_frame(TimePoint arrival_time, TimePoint peer_
   statistics.peer_stall_report_count += (frame.flags & kStallFlag) != 0 ? 1 : 0;
   statistics.peer_silence_report_count += (frame.flags & kSilenceFlag) != 0 ? 1 : 0;
 
-  FeedbackSample sample{
-      .is_peer_backlogged = (frame.flags & kBacklogFlag) != 0,
-      .reports_mostly_loss = outbound.expected_count - previous.expected_count >
-                             2 * (outbound.received_count - previous.received_count)};
+  FeedbackSample sample{.is_peer_backlogged = (frame.flags & kBacklogFlag) != 0};
   if ((frame.flags & kEchoFlag) != 0) {
-    sample.follows_mostly_loss =
-        advance_count(previous_expected_count_, statistics.inbound.expected_count) >
-        2 * advance_count(previous_received_count_, statistics.inbound.received_count);
     sample.outbound_delay = subtract_wire_times(
         frame.echoed_arrival_time - clock_offset_.value_or(0), frame.echoed_send_time);
     sample.rtt =

@@ -88,9 +88,6 @@ class PathEstimator {
   std::optional<uint32_t> clock_offset_;
   uint32_t peer_send_time_ = 0;
   uint32_t arrival_time_ = 0;
-  // The inbound counts at the previous echo. They wrap.
-  uint32_t previous_expected_count_ = 0;
-  uint32_t previous_received_count_ = 0;
   bool has_new_echo_ = false;
   bool has_queue_ = false;
   LossAverage inbound_loss_;

@@ -136,8 +136,6 @@ class Session {
   // Whether the latest datagram came from another address than get_peer_address.
   bool is_source_unvalidated() const { return is_source_unvalidated_; }
   const SessionStatistics& get_statistics() const { return statistics_; }
-  // During handle_record: see Reassembler::get_skipped_count.
-  uint32_t get_skipped_record_count() const { return epoch_->reassembler.get_skipped_count(); }
 
   // A value for the handler's own use, initially 0.
   uint64_t get_tag() const { return tag_; }

@@ -64,7 +64,7 @@ void Session::handle_data(TimePoint now, const SocketAddress& source, MutableByt
   }
   handle_frames(now, inbound, reader.read_remainder());
   if (!is_established()) return;
-  statistics_.skipped_record_count = get_skipped_record_count();
+  statistics_.skipped_record_count = epoch_->reassembler.get_skipped_count();
   const bool has_changed =
       epoch_->next_feedback_counter == counter + 1 || reported_health_ != get_health_state();
   if (!has_changed && endpoint_->has_next_datagram_) return;

@@ -122,7 +122,7 @@ struct SendDropCounts {
 struct SessionStatistics {
   // The number of completed handshakes of this session.
   uint32_t epoch = 0;
-  // Session::get_skipped_record_count, which wraps here.
+  // Reassembler::get_skipped_count, which wraps here.
   uint32_t skipped_record_count = 0;
   uint64_t sent_datagram_count = 0;  // In this epoch
   uint64_t sent_bytes = 0;           // In this epoch, with IP and UDP headers
@@ -162,10 +162,6 @@ struct FeedbackSample {
   TimePoint outbound_send_time;
   // The peer has been behind its socket, so delays may include its own queue.
   bool is_peer_backlogged = false;
-  // The peer misses most of the datagrams that it reports for the first time.
-  bool reports_mostly_loss = false;
-  // This end misses most of the peer's datagrams since the previous sample with `rtt`.
-  bool follows_mostly_loss = false;
 };
 
 }  // namespace listcast::link

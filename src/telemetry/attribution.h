@@ -74,13 +74,8 @@ class Attribution {
   const LinkMeter& get_meter(const Hop& hop) const;
   // Includes the records that the relay dropped to fit the downlink.
   HopMeasurement measure_downlink(TimePoint now, const Hop& client) const;
-  // Returns the direction of the home link that has caused most of that measurement's residual
-  // loss.
-  HopType find_downlink_loss_cause(TimePoint now, const Hop& client) const;
   // Returns the packets that reached the relay in the loss window, and those that it dropped.
   const LossCount& get_relay_loss() const { return relay_loss_; }
-  // Returns the time since the downlink last lost a record for good.
-  Duration get_downlink_loss_age(TimePoint now, const Hop& client) const;
   // Whether video for `neighbor` was shed within the loss window.
   bool is_link_congested(TimePoint now, RelayId neighbor) const;
   bool is_link_avoided(RelayId neighbor) const;

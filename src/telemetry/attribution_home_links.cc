@@ -133,26 +133,10 @@ HopMeasurement Attribution::measure_downlink(TimePoint now, const Hop& client) c
                        congestion.lost + meter.get_outbound().raw.get_sum(now).lost};
   measurement.residual = meter.get_outbound().residual.get_sum(now);
   measurement.residual += {congestion.lost, congestion.lost};
+  measurement.queue_drop_count = congestion.lost;
   measurement.delay = meter.get_rtt() / 2;
   measurement.is_responsive = !entry->second->outage_detector.get_outage(now);
   return measurement;
-}
-
-HopType Attribution::find_downlink_loss_cause(TimePoint now, const Hop& client) const {
-  const auto entry = clients_.find(client);
-  if (entry == clients_.end()) return HopType::kDownlink;
-  const Client& state = *entry->second;
-  return state.congestion.raw.get_sum(now).lost >
-                 state.meter.get_outbound().residual.get_sum(now).lost
-             ? HopType::kClientQueue
-             : HopType::kDownlink;
-}
-
-Duration Attribution::get_downlink_loss_age(TimePoint now, const Hop& client) const {
-  const Duration age = get_meter(client).get_outbound().residual.get_loss_age(now);
-  const auto entry = clients_.find(client);
-  return entry == clients_.end() ? age
-                                 : std::min(age, entry->second->congestion.raw.get_loss_age(now));
 }
 
 }  // namespace listcast::telemetry

@@ -97,13 +97,6 @@ class LinkMeter {
   const LossWindow& get_overflow_loss() const { return overflow_loss_; }
   // The same for the outbound datagrams of the loss window.
   LossCount get_send_loss(TimePoint now) const;
-  // Includes the gaps of outages, which are no loss.
-  bool has_inbound_gaps() const {
-    return previous_.inbound.received_count < previous_.inbound.expected_count;
-  }
-  bool has_outbound_gaps() const {
-    return previous_.outbound.received_count < previous_.outbound.expected_count;
-  }
   // The `is_idle` of the latest sample.
   bool was_idle() const { return was_idle_; }
   uint32_t get_restart_count() const { return restart_count_; }

@@ -13,7 +13,10 @@ void update_worst_hop(std::span<const HopMeasurement> hops, LossCount HopMeasure
   const double path_loss_ratio = compute_path_loss_ratio(hops, count);
   if (path_loss_ratio <= worst.path_loss_ratio) return;
   const auto get_ratio = [&](const HopMeasurement& hop) { return (hop.*count).get_ratio(); };
-  worst = {std::ranges::max_element(hops, {}, get_ratio)->hop, path_loss_ratio};
+  const HopMeasurement& measurement = *std::ranges::max_element(hops, {}, get_ratio);
+  worst = {measurement.hop, path_loss_ratio};
+  if (2 * measurement.queue_drop_count > (measurement.*count).lost)
+    worst.hop.type = HopType::kClientQueue;
 }
 
 }  // namespace

@@ -124,6 +124,8 @@ struct HopMeasurement {
   Duration delay{};
   // False for a downlink whose client is silent, and so reports no gaps.
   bool is_responsive = true;
+  // The part of a downlink's loss that the relay's queue has dropped.
+  uint64_t queue_drop_count = 0;
 };
 
 // The path of a stream's latest probe to one receiver.
