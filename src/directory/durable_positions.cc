@@ -7,8 +7,6 @@ namespace listcast::directory {
 namespace {
 
 constexpr int kMaxEndedLineageCount = 4;
-// The epoch of every lineage that began before release 0.5.0.
-constexpr uint64_t kUpgradeEpoch = 1;
 
 }  // namespace
 
@@ -38,18 +36,10 @@ void DurablePositions::start_batch(bool changes_register, proto::StoredNode& nod
 void DurablePositions::start_lineage() {
   lineage_id_ = context_.random() | 1;
   observe_own_epoch(std::exchange(epoch_, 0));
-  // That epoch orders no lineages, and a backup may have seen it in an earlier upgrade.
-  for (proto::SeenPosition& seen : seen_positions_) {
-    if (seen.latest_epoch() == kUpgradeEpoch) seen.clear_latest_epoch();
-  }
 }
 
 void DurablePositions::assign_epoch(uint64_t min_epoch) {
   if (epoch_ == 0) epoch_ = std::max(min_epoch, max_own_epoch_ + 1);
-}
-
-void DurablePositions::assign_upgrade_epoch() {
-  if (epoch_ == 0) epoch_ = kUpgradeEpoch;
 }
 
 void DurablePositions::observe_lineage(NodeIndex node, uint64_t lineage_id) {
@@ -85,9 +75,11 @@ void DurablePositions::observe_peer(NodeIndex node, BootId boot_id, uint64_t pos
   seen.set_position(position);
 }
 
-bool DurablePositions::is_rolled_back(const proto::SeenPosition& seen) const {
-  if (epoch_ != 0 && seen.latest_epoch() >= epoch_ && seen.latest_lineage_id() != lineage_id_)
-    return true;
+bool DurablePositions::has_later_lineage(const proto::SeenPosition& seen) const {
+  return epoch_ != 0 && seen.latest_epoch() >= epoch_ && seen.latest_lineage_id() != lineage_id_;
+}
+
+bool DurablePositions::has_lost_writes(const proto::SeenPosition& seen) const {
   if (seen.lineage_id() != lineage_id_)
     return std::ranges::count(seen.ended_lineage_ids(), lineage_id_) > 0;
   return seen.position() >

@@ -12,8 +12,7 @@ namespace listcast::directory {
 //
 // Positions are comparable only within a lineage. Each recovery of the whole node starts one, with
 // a random id, because it makes good whatever the earlier ones have lost. A lineage's
-// epoch exceeds those that its donors have seen, so it orders the lineages that have voted. It is
-// normally at least the Unix time in microseconds, which orders them across a restore of all nodes.
+// epoch exceeds those that its donors have seen, so it orders the lineages that have voted.
 class DurablePositions {
  public:
   explicit DurablePositions(const NodeContext& context)
@@ -26,11 +25,11 @@ class DurablePositions {
   uint64_t get_durable_position() const { return durable_position_; }
 
   void start_lineage();
+  // The node has drawn a new boot id, and has lost nothing.
+  void start_boot() { inherited_position_ = position_; }
   uint64_t get_lineage_id() const { return lineage_id_; }
   // The lineage is about to vote, and gets an epoch of at least `min_epoch` unless it has one.
   void assign_epoch(uint64_t min_epoch);
-  // The same for a lineage that has voted before this start.
-  void assign_upgrade_epoch();
   // Every later lineage of this node gets a higher epoch.
   void observe_own_epoch(uint64_t epoch) { max_own_epoch_ = std::max(max_own_epoch_, epoch); }
   uint64_t get_epoch() const { return epoch_; }
@@ -46,8 +45,10 @@ class DurablePositions {
   const proto::SeenPosition& get_seen_position(NodeIndex node) const {
     return seen_positions_[node];
   }
-  // Whether a peer has seen a later state of this node than its disk has.
-  bool is_rolled_back(const proto::SeenPosition& seen) const;
+  // Whether a peer has seen this disk's lineage at a later position, or has seen it end.
+  bool has_lost_writes(const proto::SeenPosition& seen) const;
+  // Whether a peer has seen a lineage with a later epoch. That may have been on another timeline.
+  bool has_later_lineage(const proto::SeenPosition& seen) const;
 
  private:
   const NodeContext& context_;

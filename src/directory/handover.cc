@@ -1,7 +1,6 @@
 #include "directory/handover.h"
 
 #include <algorithm>
-#include <set>
 
 namespace listcast::directory {
 namespace {
@@ -27,6 +26,10 @@ void start_handover(Shard& shard, const std::string& own_name,
   if (!shard.handover.is_settled()) {
     holder_names.insert(shard.handover.leaving_names().begin(),
                         shard.handover.leaving_names().end());
+    for (const std::vector<std::string>& earlier_names : list_open_placements(shard.handover)) {
+      handover.add_earlier_placements()->mutable_names()->Assign(earlier_names.begin(),
+                                                                 earlier_names.end());
+    }
   }
   for (const std::string& name : holder_names) {
     if (!is_replica(name)) handover.add_leaving_names(name);
@@ -53,6 +56,15 @@ void start_handover(Shard& shard, const std::string& own_name,
   shard.is_recovered &= is_replica(own_name) && std::ranges::count(recovering_names, own_name) == 0;
   shard.recovering_names = std::move(recovering_names);
   shard.handover = std::move(handover);
+}
+
+std::set<std::vector<std::string>> list_open_placements(const proto::Handover& handover) {
+  std::set<std::vector<std::string>> placements;
+  if (!handover.previous_names().empty())
+    placements.emplace(handover.previous_names().begin(), handover.previous_names().end());
+  for (const proto::Handover::ReplicaSet& placement : handover.earlier_placements())
+    placements.emplace(placement.names().begin(), placement.names().end());
+  return placements;
 }
 
 bool is_reversal(const Shard& shard, const std::vector<std::string>& names) {

@@ -6,6 +6,8 @@
 // previous placement never had a majority, the step that undoes it recovers from the one before.
 #pragma once
 
+#include <set>
+
 #include "directory/shard.h"
 
 namespace listcast::directory {
@@ -14,6 +16,9 @@ namespace listcast::directory {
 void start_handover(Shard& shard, const std::string& own_name,
                     const std::vector<std::string>& previous_names,
                     const std::vector<std::string>& names);
+
+// Returns the replicas of each earlier placement whose saved changes the current replicas may lack.
+std::set<std::vector<std::string>> list_open_placements(const proto::Handover& handover);
 
 // Whether a step to `names` returns the shard to the replicas from before its unfinished step.
 bool is_reversal(const Shard& shard, const std::vector<std::string>& names);

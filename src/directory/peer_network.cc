@@ -82,7 +82,6 @@ PeerNetwork::PeerNetwork(NodeContext& context, RegisterStore& store, Listener& l
       peers_[node].shares_shard = node != context.placement.own_node;
     }
   }
-  peers_[context.placement.own_node].boot_id = context.boot_id;
   connect_peers();
 }
 
@@ -383,7 +382,7 @@ void PeerNetwork::handle_record(TimePoint now, link::Session& session, uint8_t t
     }
     return;
   }
-  if (!store_.get_identity().matches_peer(sender)) return;
+  if (!store_.get_directory_id().matches_peer(sender)) return;
   store_.observe_counter(header.counter);
   store_.get_positions().observe_peer(sender, header.boot_id, header.durable_position);
   if (type != to_integer(MessageType::kChallenge)) {
@@ -414,7 +413,7 @@ void PeerNetwork::complete_challenge(NodeIndex destination, proto::Challenge& ch
   challenge.set_is_disk_stalled(store_.is_disk_stalled());
   challenge.set_has_webhook(context_.options.has_webhook);
   challenge.set_previous_placement_hash(store_.get_previous_placement_hash());
-  *challenge.mutable_disk() = store_.get_identity().make_claim(destination);
+  *challenge.mutable_disk() = store_.get_directory_id().make_claim();
   *challenge.mutable_keys() = key_summary_;
   if (context_.now >= context_.start_time + kTokenRefreshTimeout)
     challenge.mutable_loaded_token_keys()->Assign(loaded_token_keys_.begin(),
@@ -442,21 +441,18 @@ bool PeerNetwork::check_membership(NodeIndex sender, const proto::Challenge& cha
   const Placement& placement = context_.placement;
   peer.placement_mismatch_until = peer.directory_mismatch_until = {};
   peer.next_placement_hash = 0;
-  DiskIdentity& identity = store_.get_identity();
+  const DirectoryId& directory_id = store_.get_directory_id();
   if (challenge.placement_hash() != placement.hash) {
     peer.placement_mismatch_until = context_.now + kMismatchLifetime;
     if (challenge.previous_placement_hash() == placement.hash &&
-        (identity.is_blank() || identity.matches_claim(challenge.disk()))) {
+        (!directory_id.get_id() || directory_id.matches_claim(challenge.disk()))) {
       peer.next_placement_hash = challenge.placement_hash();
       if (peer.next_placement_hash == placement.removal_hash) store_.observe_removal();
     }
     return false;
   }
-  if (identity.observe_claim(sender, challenge.disk())) {
-    store_.mark_node_dirty();
-    announce_status();
-  }
-  if (identity.matches_peer(sender)) return true;
+  if (store_.observe_claim(sender, challenge.disk())) announce_status();
+  if (directory_id.matches_peer(sender)) return true;
   peer.directory_mismatch_until = context_.now + kMismatchLifetime;
   return false;
 }
@@ -473,6 +469,12 @@ void PeerNetwork::record_peer_state(NodeIndex sender, const proto::Challenge& ch
   for (Shard* shard : context_.shard_table) {
     if (!shard->recovering_names.empty() && is_voting(sender, *shard))
       store_.observe_recovery(*shard, context_.placement.node_names[sender]);
+    // Any vote that this node may have lost as a former replica has been handed over.
+    if (!shard->timeline.is_intact() && !shard->is_local() &&
+        count_voting_peers(*shard) == shard->nodes.size()) {
+      shard->timeline.set_is_intact(true);
+      store_.mark_shard_dirty(*shard);
+    }
   }
 
   DurablePositions& positions = store_.get_positions();
@@ -497,10 +499,7 @@ void PeerNetwork::handle_challenge(NodeIndex sender, BootId boot_id,
   Peer& peer = peers_[sender];
   if (!check_membership(sender, challenge)) return;
   // This precedes learning the peer's boot id, without which their votes form no quorum.
-  if (store_.detect_rollback(challenge.seen_position())) {
-    peers_[context_.placement.own_node].boot_id = context_.boot_id;
-    listener_.handle_rollback();
-  }
+  if (store_.detect_rollback(challenge.seen_position())) listener_.handle_rollback();
   if (challenge.is_answer() && challenge.nonce() == peer.nonce) {
     peer.nonce = context_.random();
     if (peer.boot_id != boot_id || context_.now > peer.reachable_until + kMinRestoreDuration)

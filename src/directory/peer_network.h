@@ -26,6 +26,9 @@ enum class MessageType : uint8_t {
   // Both carry a PresenceReport.
   kPresenceQuery,
   kPresenceAnswer,
+  // Both carry a TimelineChange.
+  kTimelineChange,
+  kTimelineReceipt,
 };
 
 // Carries messages between the directory nodes, and tracks each peer's boot id. A boot id
@@ -65,7 +68,9 @@ class PeerNetwork final : private link::EndpointHandler {
   bool awaits_witness(const Shard& shard) const;
 
   // Returns 0 if unknown.
-  BootId get_boot_id(NodeIndex node) const { return peers_[node].boot_id; }
+  BootId get_boot_id(NodeIndex node) const {
+    return node == context_.placement.own_node ? context_.boot_id : peers_[node].boot_id;
+  }
   bool is_reachable(NodeIndex node) const;
   // Whether `node` is reachable and says that it has recovered the shard.
   bool is_voting(NodeIndex node, const Shard& shard) const;

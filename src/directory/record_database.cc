@@ -88,8 +88,7 @@ void execute_statement(SQLite::Statement& statement) {
   statement.reset();
 }
 
-}  // namespace
-
+// Renames the database in `data_directory`, and returns its new path.
 std::filesystem::path archive_database(const std::filesystem::path& data_directory) {
   const std::filesystem::path path = data_directory / kFileName;
   std::filesystem::path archive_path;
@@ -101,6 +100,8 @@ std::filesystem::path archive_database(const std::filesystem::path& data_directo
   io::sync_directory(data_directory);
   return archive_path;
 }
+
+}  // namespace
 
 struct RecordDatabase::WriteStatements {
   SQLite::Database& database;
@@ -153,7 +154,7 @@ void RecordDatabase::open_database(StoredState& state) {
   if (state.is_current) return;
   marker_.clear();
   if (!damage_.empty()) {
-    if (!is_complete) read_without_log(state);
+    if (!is_complete && !read_without_log(state)) state.entries.try_emplace(kDamageKey);
     recreate_file(state);
   } else if (!state.entries.empty()) {
     // After a failed fsync, pages may be readable from the cache and yet missing on the disk. The
@@ -221,19 +222,21 @@ bool RecordDatabase::has_read_all_records() const {
 }
 
 // SQLite applies any valid log, also one that is later or earlier than a restored file.
-void RecordDatabase::read_without_log(StoredState& state) {
+bool RecordDatabase::read_without_log(StoredState& state) {
   // Closing it applies the log to the file.
   std::unique_ptr<SQLite::Database> database_with_log = std::move(database_);
   try {
     database_ = open_without_log(path_);
     StoredState file_state;
     read_records(file_state);
-    if (!has_read_all_records()) return;
+    if (!has_read_all_records()) return false;
     state = std::move(file_state);
     damage_ = "the write-ahead log does not belong to the file, and is discarded";
     sqlite3_db_config(database_with_log->getHandle(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
+    return true;
   } catch (const SQLite::Exception& error) {
     if (!is_corruption(error)) throw;
+    return false;
   }
 }
 

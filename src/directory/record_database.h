@@ -27,14 +27,11 @@ struct DiskError : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-// Renames the closed database in `data_directory`, so that the next one is empty. Returns its path.
-std::filesystem::path archive_database(const std::filesystem::path& data_directory);
-
 // A replica's records in one SQLite file, each with a checksum. Blocking and single-threaded.
 class RecordDatabase {
  public:
   // Opens or creates the database and fills `state`. What is readable of a damaged database is kept
-  // and reported as not current. Throws DiskError, or another std::runtime_error.
+  // with kDamageKey, and reported as not current. Throws DiskError, or another std::runtime_error.
   RecordDatabase(const std::filesystem::path& data_directory, const std::string& marker_name,
                  StoredState& state);
   ~RecordDatabase();
@@ -63,7 +60,8 @@ class RecordDatabase {
   void read_records(StoredState& state);
   bool has_read_all_records() const;
   // Replaces `state` with the file's records, if those are complete without the write-ahead log.
-  void read_without_log(StoredState& state);
+  // Returns whether they are.
+  bool read_without_log(StoredState& state);
   // Returns whether the database matches the restart marker.
   bool check_records();
   // Replaces the database atomically with one that holds `state`.

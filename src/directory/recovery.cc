@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "directory/cold_start.h"
 #include "directory/handover.h"
 #include "directory/shard_copy.h"
+#include "directory/timeline.h"
 
 namespace listcast::directory {
 namespace {
@@ -11,6 +13,8 @@ namespace {
 constexpr size_t kMaxWindowSize = 64;
 // How soon a lost chunk, or a donor that has become reachable or recovered, is noticed.
 constexpr Duration kCheckInterval = 50ms;
+// How often a stopped shard reads the timelines of its donors again.
+constexpr Duration kStopRetryInterval = 250ms;
 
 bool is_replica(const Shard& shard, NodeIndex node) {
   return std::ranges::count(shard.nodes, node) > 0;
@@ -18,16 +22,20 @@ bool is_replica(const Shard& shard, NodeIndex node) {
 
 }  // namespace
 
-Recovery::Recovery(NodeContext& context, RegisterStore& store, PeerNetwork& network)
+Recovery::Recovery(NodeContext& context, RegisterStore& store, PeerNetwork& network,
+                   TimelineRotation& rotation, std::function<void(Shard&)> handle_content)
     : context_(context),
       store_(store),
       network_(network),
+      rotation_(rotation),
+      handle_content_(std::move(handle_content)),
       windows_(context.placement.node_names.size()) {
   start_copies();
 }
 
 void Recovery::start_copies() {
   copies_.clear();
+  rotation_.handle_boot_change(context_.placement.own_node);
   deadline_ = context_.now;
   for (Shard& shard : context_.shards) {
     if (shard.is_recovered) continue;
@@ -62,7 +70,7 @@ void Recovery::observe_handover(ShardCopy& copy, const proto::Handover& handover
 
 std::vector<NodeIndex> Recovery::list_required_nodes(const Shard& shard) const {
   std::vector<NodeIndex> nodes;
-  if (store_.get_identity().is_blank()) {
+  if (!store_.get_directory_id().get_id()) {
     for (NodeIndex node = 0; node < context_.placement.node_names.size(); ++node) {
       if (!is_replica(shard, node) && node != context_.placement.removed_node)
         nodes.push_back(node);
@@ -77,6 +85,20 @@ std::vector<NodeIndex> Recovery::list_required_nodes(const Shard& shard) const {
   return nodes;
 }
 
+std::vector<StoppedShard> Recovery::list_stopped_shards() const {
+  const bool is_uninitialized = store_.get_directory_id().are_all_disks_blank();
+  std::vector<StoppedShard> shards;
+  for (const ShardCopy& copy : copies_) {
+    const uint32_t index = copy.shard->index;
+    if (is_uninitialized) {
+      shards.push_back({index, StopReason::kUninitialized, context_.placement.shard_names[index]});
+    } else if (copy.stop && copy.is_stop_confirmed) {
+      shards.push_back(*copy.stop);
+    }
+  }
+  return shards;
+}
+
 void Recovery::handle_copy_request(NodeIndex sender, Shard& shard,
                                    const proto::CopyRequest& request) {
   if (!store_.is_placement_durable()) return;
@@ -87,6 +109,7 @@ void Recovery::handle_copy_request(NodeIndex sender, Shard& shard,
   const bool is_granted =
       grant_handover(shard, context_.placement.node_names[sender], request.lineage_id());
   *chunk.mutable_handover() = shard.handover;
+  *chunk.mutable_timeline() = shard.timeline;
   if (!is_granted && !request.is_source()) {
     revoke_sources(*chunk.mutable_handover());
     return network_.send_message(sender, MessageType::kCopyChunk, chunk);
@@ -105,17 +128,19 @@ void Recovery::handle_copy_chunk(NodeIndex sender, Shard& shard, const proto::Co
       transfer->nonce != chunk.nonce() || transfer->after_name != chunk.after_name()) {
     return;
   }
-  // Only the donor's next claim shows the origin of what it has copied since its last.
-  if ((!chunk.entries().empty() || chunk.purge_floor() != 0) &&
-      store_.get_identity().is_peer_blank(sender)) {
-    return;
+  deadline_ = context_.now;
+  const proto::Timeline timeline = read_timeline(sender, chunk);
+  if (!transfer->donor_timeline) {
+    transfer->donor_timeline = timeline;
+  } else if (copy->stop &&
+             timeline.SerializeAsString() != transfer->donor_timeline->SerializeAsString()) {
+    return restart_transfer(*copy, *transfer);
   }
 
   // Promising the donor's whole counter range covers each of its promises.
   store_.observe_counter(chunk.counter());
   shard.promised_counter = std::max(shard.promised_counter, chunk.counter());
-  adopt_copy_chunk(store_, shard, chunk);
-  if (chunk.is_recovered()) merge_copy_chunk(copy->recovered_content, shard, chunk);
+  stage_copy_chunk(transfer->content, chunk, std::bind_front(find_value, std::cref(*copy)));
   if (!chunk.entries().empty()) transfer->after_name = chunk.entries().rbegin()->call_name();
   transfer->timeout = kNever;
   transfer->is_complete = chunk.is_last();
@@ -123,17 +148,39 @@ void Recovery::handle_copy_chunk(NodeIndex sender, Shard& shard, const proto::Co
   transfer->donor_handover = chunk.handover();
   transfer->is_donor_settled &= chunk.handover().is_settled();
   observe_handover(*copy, chunk.handover());
-  if (store_.get_identity().observe_donor(sender)) store_.mark_node_dirty();
   windows_[sender].size = std::min(windows_[sender].size + 1, kMaxWindowSize);
-  deadline_ = context_.now;
+}
+
+ValuePointer Recovery::find_value(const ShardCopy& copy, const std::string& call_name,
+                                  Ballot ballot) {
+  const Register* entry = copy.shard->find_register(call_name);
+  if (entry != nullptr && entry->accepted == ballot) return entry->value;
+  for (const Transfer& transfer : copy.transfers) {
+    const auto staged = transfer.content.values.find(call_name);
+    if (staged != transfer.content.values.end() && staged->second.first == ballot)
+      return staged->second.second;
+  }
+  return nullptr;
+}
+
+proto::Timeline Recovery::read_timeline(NodeIndex donor, const proto::CopyChunk& chunk) const {
+  if (chunk.has_timeline()) return chunk.timeline();
+  proto::StoredNode node;
+  node.set_name(context_.placement.node_names[donor]);
+  node.set_directory_id(store_.get_directory_id().get_id().value_or(0));
+  proto::StoredShard shard;
+  *shard.mutable_handover() = chunk.handover();
+  return derive_timeline(node, shard, is_replica(*context_.shard_table[chunk.shard()], donor));
 }
 
 void Recovery::handle_boot_change(NodeIndex node) {
+  rotation_.handle_boot_change(node);
   for (ShardCopy& copy : copies_) {
     const auto transfer = std::ranges::find(copy.transfers, node, &Transfer::donor);
     if (transfer == copy.transfers.end()) continue;
     restart_transfer(copy, *transfer);
     transfer->is_suspended = true;
+    copy.stop.reset();
     resume_transfers(copy);
     deadline_ = context_.now;
   }
@@ -151,23 +198,23 @@ void Recovery::resume_transfers(ShardCopy& copy) {
 
 void Recovery::handle_timeout() {
   if (deadline_ > context_.now) return;
-  copies_.remove_if([&](const ShardCopy& copy) {
-    if (has_recovered_majority(copy)) {
-      // The disk may have higher ballots, of a history that a restore of all nodes has abandoned.
-      if (!is_any_source(copy.shard->handover))
-        store_.replace_content(*copy.shard, copy.recovered_content);
-    } else if (!has_current_copies(copy)) {
-      if (!has_all_copies(copy)) return false;
-      record_possible_restore(copy);
-    }
-    store_.mark_recovered(*copy.shard, [this] { network_.announce_status(); });
-    return true;
-  });
+  deadline_ = context_.now + kCheckInterval;
+  if (!store_.get_directory_id().get_id()) return;
+  copies_.remove_if([this](ShardCopy& copy) { return try_finish_copy(copy); });
 
   std::vector<size_t> in_flight_counts(windows_.size());
   for (ShardCopy& copy : copies_) {
     resume_transfers(copy);
+    const bool is_rotating =
+        rotation_.has_rotation(*copy.shard) &&
+        std::ranges::all_of(copy.transfers, [&](const Transfer& transfer) {
+          return !is_required(copy, transfer) || network_.is_reachable(transfer.donor);
+        });
+    const bool is_retry_due = copy.retry_time <= context_.now;
+    if (is_retry_due) copy.retry_time = kNever;
     for (Transfer& transfer : copy.transfers) {
+      // The chunk after the last one has the donor's current timeline.
+      if (is_retry_due && network_.is_reachable(transfer.donor)) transfer.is_complete = false;
       Window& window = windows_[transfer.donor];
       if (transfer.timeout <= context_.now) {
         transfer.timeout = kNever;
@@ -178,7 +225,7 @@ void Recovery::handle_timeout() {
       }
       // A donor that has recovered since it was copied counts for more, should another one fail.
       if (transfer.is_complete && !transfer.is_donor_recovered &&
-          network_.is_voting(transfer.donor, *copy.shard)) {
+          network_.is_voting(transfer.donor, *copy.shard) && !is_rotating) {
         restart_transfer(copy, transfer);
       }
       if (transfer.timeout != kNever) ++in_flight_counts[transfer.donor];
@@ -194,7 +241,7 @@ void Recovery::handle_timeout() {
       }
     }
   }
-  deadline_ = copies_.empty() ? kNever : context_.now + kCheckInterval;
+  if (copies_.empty()) deadline_ = kNever;
 }
 
 void Recovery::restart_transfer(const ShardCopy& copy, Transfer& transfer) {
@@ -212,6 +259,28 @@ void Recovery::request_chunk(const Shard& shard, Transfer& transfer) {
   request.set_is_source(is_any_source(shard.handover));
   network_.send_message(transfer.donor, MessageType::kCopyRequest, request);
   transfer.timeout = context_.now + network_.get_retransmission_timeout(transfer.donor);
+}
+
+bool Recovery::try_finish_copy(ShardCopy& copy) {
+  Shard& shard = *copy.shard;
+  if (has_recovered_majority(copy) || has_current_copies(copy)) {
+    apply_copies(copy, is_any_source(shard.handover), [](const Transfer& transfer) {
+      return transfer.is_donor_recovered || is_any_source(transfer.donor_handover);
+    });
+  } else if (advance_cold_start(copy)) {
+    apply_copies(copy, shard.timeline.is_intact(), [&](const Transfer& transfer) {
+      return is_required(copy, transfer) && transfer.donor_timeline &&
+             transfer.donor_timeline->is_intact();
+    });
+    // Copies of most disks' files from this timeline look like a power loss.
+    if (!shard.registers.empty()) store_.raise_restore_counter(shard, store_.get_counter());
+  } else {
+    return false;
+  }
+  rotation_.cancel_rotation(shard);
+  handle_content_(shard);
+  store_.mark_recovered(shard, [this] { network_.announce_status(); });
+  return true;
 }
 
 bool Recovery::has_recovered_majority(const ShardCopy& copy) {
@@ -234,28 +303,71 @@ bool Recovery::has_current_copies(const ShardCopy& copy) const {
   return source_count > copy.previous_size / 2 || covers_reversal(shard, donors);
 }
 
-bool Recovery::has_all_copies(const ShardCopy& copy) const {
-  // Empty disks are no evidence that the shard is empty, unless a directory has admitted them.
-  return !store_.get_identity().is_blank() &&
-         std::ranges::all_of(copy.transfers, [&](const Transfer& transfer) {
-           return transfer.is_complete ||
-                  (copy.is_settled && !is_replica(*copy.shard, transfer.donor));
-         });
+bool Recovery::is_required(const ShardCopy& copy, const Transfer& transfer) {
+  return !copy.is_settled || is_replica(*copy.shard, transfer.donor);
 }
 
-void Recovery::record_possible_restore(const ShardCopy& copy) {
+bool Recovery::advance_cold_start(ShardCopy& copy) {
+  const Shard& shard = *copy.shard;
+  std::vector<NodeIndex> nodes = {context_.placement.own_node};
+  bool can_rotate = true;
+  for (const Transfer& transfer : copy.transfers) {
+    if (!is_required(copy, transfer)) continue;
+    if (!transfer.is_complete) {
+      rotation_.cancel_rotation(shard);
+      return false;
+    }
+    nodes.push_back(transfer.donor);
+    can_rotate &= store_.get_directory_id().has_timelines(transfer.donor);
+  }
+  if (rotation_.has_rotation(shard)) return rotation_.is_rotation_complete(shard);
+  if (copy.retry_time != kNever) return false;
+  copy.is_stop_confirmed = copy.stop.has_value();
+  copy.stop = check_disks(copy);
+  if (copy.stop) {
+    copy.retry_time = context_.now + kStopRetryInterval;
+    return false;
+  }
+  // Beside a replica of release 0.5.0 the timeline is derived, so it is rotated after the upgrade.
+  if (can_rotate) rotation_.start_rotation(shard, nodes);
+  return !can_rotate;
+}
+
+std::optional<StoppedShard> Recovery::check_disks(const ShardCopy& copy) const {
+  const Shard& shard = *copy.shard;
+  const std::vector<std::string>& replica_names = context_.placement.shard_names[shard.index];
+  std::map<std::string, DiskReport> disks = {
+      {context_.options.node_name, {shard.timeline, shard.handover}}};
+  for (const Transfer& transfer : copy.transfers) {
+    if (is_required(copy, transfer) && transfer.donor_timeline) {
+      disks[context_.placement.node_names[transfer.donor]] = {*transfer.donor_timeline,
+                                                              transfer.donor_handover};
+    }
+  }
+  // Another replica has found the same boots on one timeline, and its rotation overtakes the reads.
+  const uint64_t next_id = rotation_.compute_next_id(shard);
+  if (std::ranges::count(shard.timeline.ids(), next_id) > 0) {
+    for (const std::string& name : replica_names) {
+      if (!disks[name].timeline.ids().empty()) add_timeline_id(disks[name].timeline, next_id);
+    }
+  }
+  return check_cold_start(shard, replica_names, disks, copy.is_settled);
+}
+
+void Recovery::apply_copies(const ShardCopy& copy, bool keeps_own_content,
+                            const std::function<bool(const Transfer&)>& is_used) {
   Shard& shard = *copy.shard;
-  // A replica of release 0.4.0 would send its copy of an event without the id's suffix.
-  const bool has_old_replica = std::ranges::any_of(shard.nodes, [&](NodeIndex node) {
-    return node != context_.placement.own_node && !store_.get_identity().has_claim(node);
-  });
-  const int64_t time_ms =
-      store_.get_identity().is_incomplete() ? 0 : context_.get_wall_time().time_since_epoch() / 1ms;
-  store_.observe_restore(
-      shard, has_old_replica || shard.registers.empty() ? 0 : store_.get_counter(), time_ms);
-  // A step also leaves the disks that have held the shard unsettled.
-  if (!copy.is_settled && copy.previous_size == 0 && shard.registers.empty())
-    store_.observe_empty_start(shard, time_ms);
+  ShardContent content = keeps_own_content ? take_snapshot(shard).content : ShardContent{};
+  proto::Timeline timeline;
+  if (keeps_own_content || shard.rotation_phase != RotationPhase::kNone) timeline = shard.timeline;
+  for (const Transfer& transfer : copy.transfers) {
+    if (!transfer.is_complete || !is_used(transfer)) continue;
+    merge_content(content, transfer.content);
+    // The donor may have been read before the rotation.
+    if (shard.rotation_phase != RotationPhase::kIdsErased && transfer.donor_timeline)
+      merge_timeline(timeline, *transfer.donor_timeline);
+  }
+  store_.replace_content(shard, content, std::move(timeline));
 }
 
 }  // namespace listcast::directory

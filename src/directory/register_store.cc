@@ -5,8 +5,10 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "base/mix_bits.h"
 #include "directory/call_record.h"
 #include "directory/handover.h"
+#include "directory/timeline.h"
 
 namespace listcast::directory {
 namespace {
@@ -39,6 +41,13 @@ void replace_value(NodeContext& context, Register& entry, ValuePointer value) {
   });
 }
 
+// The copy has lost writes, so it proves nothing until it has recovered. A restore still uses its
+// content and its timeline ids.
+void mark_damaged(Shard& shard) {
+  shard.timeline.clear_is_intact();
+  shard.handover.clear_is_settled();
+}
+
 }  // namespace
 
 proto::StoredNode parse_stored_node(const StoredState& state) {
@@ -52,7 +61,7 @@ RegisterStore::RegisterStore(NodeContext& context, const StoredState& state, Sto
     : context_(context),
       storage_(storage),
       positions_(context),
-      identity_(context),
+      directory_id_(context),
       is_stored_as_recovered_(context.shard_table.size()) {
   load_state(state);
   for (Shard* shard : context_.shard_table) {
@@ -62,7 +71,7 @@ RegisterStore::RegisterStore(NodeContext& context, const StoredState& state, Sto
     mark_shard_dirty(*shard);
   }
   observe_counter(counter_);
-  identity_.update_identity();
+  update_directory_id();
 }
 
 void RegisterStore::load_state(const StoredState& state) {
@@ -74,10 +83,10 @@ void RegisterStore::load_state(const StoredState& state) {
       has_node && !node.is_blank()
           ? placement.get_previous_names(node.placement_hash(), node.placement_number())
           : placement.shard_names;
-  const bool has_shards = load_shards(state, previous_names);
-  const bool is_current = load_registers(state) && has_shards && has_node && state.is_current;
-  // A damaged disk may have lost only the entry that names its directory.
-  if (!has_node && !state.entries.empty()) identity_.load_identity({});
+  has_damage_entry_ = state.entries.contains(kDamageKey);
+  const bool has_shards = load_shards(state, node, previous_names);
+  const bool is_intact = load_registers(state) && has_shards && has_node && !has_damage_entry_;
+  const bool is_current = is_intact && state.is_current;
   if (!is_current) positions_.start_lineage();
   // The restart marker shows that the monotonic clock has kept running.
   if (is_current && node.has_clock_epoch_ms())
@@ -85,8 +94,7 @@ void RegisterStore::load_state(const StoredState& state) {
   for (Shard* shard : context_.shard_table) {
     shard->is_recovered &= is_current;
     if (!is_current) revoke_sources(shard->handover);
-    // Releases before 0.5.0 stored no epoch.
-    if (shard->is_recovered) positions_.assign_upgrade_epoch();
+    if (!is_intact) mark_damaged(*shard);
     const std::vector<std::string>& names = placement.shard_names[shard->index];
     if (names != previous_names[shard->index])
       start_handover(*shard, context_.options.node_name, previous_names[shard->index], names);
@@ -114,25 +122,27 @@ bool RegisterStore::load_node(const proto::StoredNode& node) {
   if (placement.removed_node == placement.own_node) removal_base_hash_ = node.removal_base_hash();
   counter_ = node.counter_ceiling();
   positions_.load_positions(node);
-  identity_.load_identity(node);
+  directory_id_.load_id(node);
   return true;
 }
 
-bool RegisterStore::load_shards(const StoredState& state,
+bool RegisterStore::load_shards(const StoredState& state, const proto::StoredNode& node,
                                 const Placement::ShardNames& previous_names) {
   bool is_complete = true;
   for (Shard* shard : context_.shard_table) {
     const auto entry = state.entries.find(make_shard_key(shard->index));
+    const bool is_replica =
+        std::ranges::binary_search(previous_names[shard->index], context_.options.node_name);
     proto::StoredShard stored;
     if (entry == state.entries.end() || !stored.ParseFromString(entry->second)) {
-      is_complete &=
-          !std::ranges::binary_search(previous_names[shard->index], context_.options.node_name);
+      is_complete &= !is_replica;
       continue;
     }
+    shard->timeline =
+        stored.has_timeline() ? stored.timeline() : derive_timeline(node, stored, is_replica);
     shard->purge_floor = stored.purge_floor();
     shard->restore_counter = stored.restore_counter();
-    shard->restore_time_ms = stored.restore_time_ms();
-    shard->empty_start_time_ms = stored.empty_start_time_ms();
+    shard->min_issue_time_ms = stored.min_issue_time_ms();
     shard->is_recovered = stored.is_recovered();
     shard->recovering_names = {stored.recovering_names().begin(), stored.recovering_names().end()};
     shard->handover = stored.handover();
@@ -177,6 +187,45 @@ void RegisterStore::erase_registers(Shard& shard) {
   for (const auto& [call_name, entry] : shard.registers) mark_dirty(shard, call_name);
   shard.register_index.clear();
   shard.registers.clear();
+  shard.timeline.clear_ids();
+  shard.timeline.clear_is_derived();
+}
+
+DiskStatus RegisterStore::get_disk_status() const {
+  const auto is_empty = [](const Shard& shard) { return shard.registers.empty(); };
+  return {.is_blank = !directory_id_.get_id() && std::ranges::all_of(context_.shards, is_empty),
+          .is_initializing = directory_id_.is_initializing(),
+          .directory_id = directory_id_.get_id(),
+          .counter = counter_};
+}
+
+void RegisterStore::initialize_disk(std::function<void()> handle_durable) {
+  directory_id_.start_initialization();
+  is_node_dirty_ = true;
+  run_when_durable([this, callback = std::move(handle_durable)] {
+    directory_id_.publish_nonce();
+    update_directory_id();
+    callback();
+  });
+}
+
+bool RegisterStore::observe_claim(NodeIndex node, const proto::DiskClaim& claim) {
+  directory_id_.observe_claim(node, claim);
+  return update_directory_id();
+}
+
+bool RegisterStore::update_directory_id() {
+  const DirectoryId::Change change = directory_id_.update_id();
+  if (change == DirectoryId::Change::kNone) return false;
+  is_node_dirty_ = true;
+  if (change == DirectoryId::Change::kAdopted) return true;
+  for (Shard* shard : context_.shard_table) {
+    if (shard->is_local())
+      shard->timeline = make_timeline(mix_bits(directory_id_.get_id().value_or(0)));
+    shard->timeline.set_is_intact(true);
+    mark_shard_dirty(*shard);
+  }
+  return true;
 }
 
 void RegisterStore::observe_counter(uint64_t counter) {
@@ -276,33 +325,48 @@ void RegisterStore::raise_purge_floor(Shard& shard, uint64_t purge_floor) {
   }
 }
 
-void RegisterStore::replace_content(Shard& shard, const ShardContent& content) {
+void RegisterStore::replace_content(Shard& shard, const ShardContent& content,
+                                    proto::Timeline timeline) {
   for (auto& [call_name, entry] : shard.registers) {
     const auto value = content.values.find(call_name);
-    // A majority without a value may have started from empty disks.
-    if (!entry.value || value == content.values.end() || value->second.first == entry.accepted)
+    if (!entry.value || (value != content.values.end() && value->second.first == entry.accepted))
       continue;
     entry.accepted = {};
     entry.commit = nullptr;
     replace_value(context_, entry, nullptr);
     mark_dirty(shard, call_name);
   }
-  shard.purge_floor = content.purge_floor;
+  shard.purge_floor = 0;
+  raise_purge_floor(shard, content.purge_floor);
+  shard.min_issue_time_ms = content.min_issue_time_ms;
+  shard.restore_counter = content.restore_counter;
+  shard.timeline = std::move(timeline);
+  shard.timeline.set_is_intact(true);
+  shard.handover.set_is_settled(true);
   mark_shard_dirty(shard);
   for (const auto& [call_name, value] : content.values)
     adopt_value(shard, call_name, value.first, value.second);
 }
 
-void RegisterStore::observe_restore(Shard& shard, uint64_t counter, int64_t time_ms) {
-  if (counter <= shard.restore_counter && time_ms <= shard.restore_time_ms) return;
-  shard.restore_counter = std::max(shard.restore_counter, counter);
-  shard.restore_time_ms = std::max(shard.restore_time_ms, time_ms);
+void RegisterStore::raise_restore_counter(Shard& shard, uint64_t counter) {
+  if (counter <= shard.restore_counter) return;
+  shard.restore_counter = counter;
   mark_shard_dirty(shard);
 }
 
-void RegisterStore::observe_empty_start(Shard& shard, int64_t time_ms) {
-  if (time_ms <= shard.empty_start_time_ms) return;
-  shard.empty_start_time_ms = time_ms;
+void RegisterStore::install_shard(Shard& shard, const ShardInstallation& installation) {
+  directory_id_.set_id(installation.directory_id);
+  is_node_dirty_ = true;
+  context_.boot_id = context_.random() | 1;
+  positions_.start_boot();
+  revoke_recovery(shard);
+  replace_content(shard, installation.content, make_timeline(installation.timeline_id));
+}
+
+void RegisterStore::revoke_recovery(Shard& shard) {
+  is_stored_as_recovered_[shard.index] = shard.is_recovered = false;
+  shard.rotation_phase = RotationPhase::kNone;
+  revoke_sources(shard.handover);
   mark_shard_dirty(shard);
 }
 
@@ -310,12 +374,7 @@ void RegisterStore::mark_recovered(Shard& shard, std::function<void()> handle_re
   // The copies stand in for the votes that this replica may have lost.
   for (auto& [call_name, entry] : shard.registers) entry.vote_counter = entry.accepted.counter;
   is_stored_as_recovered_[shard.index] = true;
-  shard.handover.set_is_settled(true);
-  const uint64_t counter = make_ballot().counter;
-  // Until the directory has an id, donors may run release 0.4.0, and pass on only their counters.
-  const uint64_t time_us =
-      identity_.has_directory_id() ? context_.get_wall_time().time_since_epoch() / 1us : 0;
-  positions_.assign_epoch(std::max(counter, time_us));
+  positions_.assign_epoch(make_ballot().counter);
   mark_shard_dirty(shard);
   run_when_durable(
       [this, &shard, boot_id = context_.boot_id, callback = std::move(handle_recovered)] {
@@ -340,16 +399,16 @@ void RegisterStore::observe_removal() {
 
 bool RegisterStore::detect_rollback(const proto::SeenPosition& seen) {
   positions_.observe_own_epoch(seen.latest_epoch());
-  if (!positions_.is_rolled_back(seen)) return false;
+  const bool has_lost_writes = positions_.has_lost_writes(seen);
+  if (!has_lost_writes && !positions_.has_later_lineage(seen)) return false;
   positions_.start_lineage();
   is_node_dirty_ = true;
   ++context_.counters.rollback_count;
   // The fence then discounts the votes that were lost.
   context_.boot_id = context_.random() | 1;
   for (Shard* shard : context_.shard_table) {
-    is_stored_as_recovered_[shard->index] = shard->is_recovered = false;
-    revoke_sources(shard->handover);
-    mark_shard_dirty(*shard);
+    revoke_recovery(*shard);
+    if (has_lost_writes) mark_damaged(*shard);
   }
   return true;
 }
@@ -398,15 +457,16 @@ void RegisterStore::start_batch() {
   if (const std::optional<WallTime> epoch = context_.clock.get_majority_epoch())
     node.set_clock_epoch_ms(epoch->time_since_epoch() / 1ms);
   positions_.start_batch(!dirty_registers_.empty(), node);
-  identity_.store_identity(node, std::ranges::count(is_stored_as_recovered_, true) > 0);
+  directory_id_.store_id(node);
+  if (std::exchange(has_damage_entry_, false)) writes.push_back({kDamageKey});
   writes.push_back({std::string(kNodeKey), node.SerializeAsString()});
   for (const uint32_t index : std::exchange(dirty_shards_, {})) {
     const Shard& shard = *context_.shard_table[index];
     proto::StoredShard stored;
     stored.set_purge_floor(shard.purge_floor);
     stored.set_restore_counter(shard.restore_counter);
-    stored.set_restore_time_ms(shard.restore_time_ms);
-    stored.set_empty_start_time_ms(shard.empty_start_time_ms);
+    stored.set_min_issue_time_ms(shard.min_issue_time_ms);
+    *stored.mutable_timeline() = shard.timeline;
     stored.set_is_recovered(is_stored_as_recovered_[index]);
     for (const std::string& name : shard.recovering_names) stored.add_recovering_names(name);
     *stored.mutable_handover() = shard.handover;
@@ -437,7 +497,6 @@ void RegisterStore::handle_write_completion(uint64_t sequence) {
   completed_sequence_ = started_sequence_;
   batch_duration_ = context_.now - batch_start_time_;
   positions_.complete_batch();
-  identity_.complete_batch();
   while (!waiting_callbacks_.empty() && waiting_callbacks_.front().first <= completed_sequence_) {
     const std::function<void()> callback = std::move(waiting_callbacks_.front().second);
     waiting_callbacks_.pop_front();

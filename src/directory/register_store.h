@@ -4,9 +4,10 @@
 #include <functional>
 #include <set>
 
-#include "directory/disk_identity.h"
+#include "directory/directory_id.h"
 #include "directory/durable_positions.h"
 #include "directory/node_context.h"
+#include "directory/shard_state.h"
 #include "directory/storage.h"
 
 namespace listcast::directory {
@@ -48,13 +49,12 @@ class RegisterStore {
                       uint64_t uncommitted_version);
   // Erases the values that `purge_floor` makes void.
   void raise_purge_floor(Shard& shard, uint64_t purge_floor);
-  // Replaces the values and the purge floor of a shard that does not vote. Its promises stay, and
-  // so do the calls that `content` lacks.
-  void replace_content(Shard& shard, const ShardContent& content);
-  // Raises the shard's `restore_counter` and `restore_time_ms`.
-  void observe_restore(Shard& shard, uint64_t counter, int64_t time_ms);
-  // Raises the shard's `empty_start_time_ms`.
-  void observe_empty_start(Shard& shard, int64_t time_ms);
+  // Makes a shard that does not vote an intact copy of exactly `content`. Its promises stay.
+  void replace_content(Shard& shard, const ShardContent& content, proto::Timeline timeline);
+  void raise_restore_counter(Shard& shard, uint64_t counter);
+  // Replaces a local shard, which then has to recover. The node gets a new boot id, so that no peer
+  // combines what it has read of the shard before and after.
+  void install_shard(Shard& shard, const ShardInstallation& installation);
   // Sets shard.is_recovered, then calls `handle_recovered`, once all adopted state is durable.
   void mark_recovered(Shard& shard, std::function<void()> handle_recovered);
   // That replica votes on the shard. After the last added one, a former replica erases the shard.
@@ -71,8 +71,12 @@ class RegisterStore {
   // Whether that is durable, so that the next Replica takes the step too.
   bool is_removal_durable() const { return is_removal_durable_; }
 
-  DiskIdentity& get_identity() { return identity_; }
-  const DiskIdentity& get_identity() const { return identity_; }
+  const DirectoryId& get_directory_id() const { return directory_id_; }
+  DiskStatus get_disk_status() const;
+  // The disk is blank. Calls `handle_durable` once it has stored its part in the initialization.
+  void initialize_disk(std::function<void()> handle_durable);
+  // Handles the claim of a peer with this placement. Returns whether the disk has got its id.
+  bool observe_claim(NodeIndex node, const proto::DiskClaim& claim);
   DurablePositions& get_positions() { return positions_; }
   // Handles what a peer has seen of this node. Returns true if the node was rolled back: it then
   // has a new boot id and no recovered shard.
@@ -97,9 +101,12 @@ class RegisterStore {
   void load_state(const StoredState& state);
   // Each returns false if an entry is missing or invalid.
   bool load_node(const proto::StoredNode& node);
-  bool load_shards(const StoredState& state, const Placement::ShardNames& previous_names);
+  bool load_shards(const StoredState& state, const proto::StoredNode& node,
+                   const Placement::ShardNames& previous_names);
   bool load_registers(const StoredState& state);
   void erase_registers(Shard& shard);
+  bool update_directory_id();
+  void revoke_recovery(Shard& shard);
   void sample_counter();
   void mark_dirty(const Shard& shard, const std::string& call_name);
   bool has_changes() const;
@@ -107,7 +114,7 @@ class RegisterStore {
   NodeContext& context_;
   Storage& storage_;
   DurablePositions positions_;
-  DiskIdentity identity_;
+  DirectoryId directory_id_;
   uint64_t previous_placement_hash_ = 0;
   uint64_t removal_base_hash_ = 0;
   bool is_removal_durable_ = false;
@@ -119,6 +126,7 @@ class RegisterStore {
   // The value of is_recovered to store, by shard index.
   std::vector<bool> is_stored_as_recovered_;
 
+  bool has_damage_entry_ = false;
   bool is_node_dirty_ = true;
   std::set<uint32_t> dirty_shards_;
   std::set<std::pair<uint32_t, std::string>> dirty_registers_;

@@ -99,7 +99,9 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
         network_(context_, store_, *this, environment.peer_sink),
         presence_(context_),
         acceptor_(context_, store_, network_, presence_),
-        recovery_(context_, store_, network_),
+        rotation_(context_, store_, network_),
+        recovery_(context_, store_, network_, rotation_,
+                  [this](Shard& shard) { handle_content(shard); }),
         anti_entropy_(context_, store_, network_),
         learner_(context_, store_, network_, *this),
         proposer_(context_, store_, network_, learner_),
@@ -127,6 +129,7 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
     store_.handle_timeout();
     purger_.handle_timeout();
     recovery_.handle_timeout();
+    rotation_.handle_timeout();
     anti_entropy_.handle_timeout();
     learner_.handle_timeout();
     watches_.handle_timeout();
@@ -150,7 +153,8 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
                      watches_.get_next_deadline(), proposer_.get_next_deadline(),
                      network_.get_next_deadline(), expiry_.get_next_deadline(),
                      notifier_.get_next_deadline(), outbox_.get_next_deadline(),
-                     archive_.get_next_deadline(), clients_.get_next_deadline()});
+                     archive_.get_next_deadline(), clients_.get_next_deadline(),
+                     rotation_.get_next_deadline()});
   }
 
   bool needs_restart(const ReplicaOptions& options) {
@@ -158,7 +162,7 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
     const Placement::ShardNames& previous_names =
         placement.get_previous_names(context_.placement.hash, context_.placement.number);
     // Refusing a step that a peer has taken would leave the nodes divided.
-    if (!network_.has_peer_taken_step(placement.hash) && !store_.get_identity().is_blank()) {
+    if (!network_.has_peer_taken_step(placement.hash) && store_.get_directory_id().get_id()) {
       for (const Shard* shard : context_.shard_table) {
         const std::vector<std::string>& names = placement.shard_names[shard->index];
         if (names == previous_names[shard->index]) continue;
@@ -205,6 +209,30 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
                               });
   }
 
+  void initialize_disk(std::function<void(bool)> handle_result) {
+    if (!store_.get_disk_status().is_blank) return handle_result(false);
+    store_.initialize_disk([this, callback = std::move(handle_result)] {
+      network_.announce_status();
+      recovery_.schedule_check();
+      callback(true);
+    });
+  }
+
+  void install_shard(const ShardInstallation& installation,
+                     std::function<void(InstallResult)> handle_result) {
+    Shard* shard = context_.find_shard(installation.index);
+    if (shard == nullptr) return handle_result(InstallResult::kWrongNode);
+    if (store_.get_directory_id().get_id().value_or(installation.directory_id) !=
+        installation.directory_id) {
+      return handle_result(InstallResult::kOtherDirectory);
+    }
+    if (network_.count_voting_peers(*shard) + shard->is_recovered >= shard->get_quorum_size())
+      return handle_result(InstallResult::kHasMajority);
+    store_.install_shard(*shard, installation);
+    recovery_.start_copies();
+    store_.run_when_durable(std::bind_front(std::move(handle_result), InstallResult::kInstalled));
+  }
+
   ReplicaStatus get_status() const {
     ReplicaStatus status{
         .shard_count = context_.shards.size(),
@@ -221,6 +249,8 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
         .undelivered_record_count = outbox_.get_register_count(),
         .client_session_count = clients_.get_session_count(),
         .queued_request_count = proposer_.get_operation_count(),
+        .disk = store_.get_disk_status(),
+        .stopped_shards = recovery_.list_stopped_shards(),
         .peers = list_peers(),
         .counters = context_.counters};
     status.counters.unsupported_version_count =
@@ -370,8 +400,18 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
         return dispatch_copy_message<proto::CopyChunk>(bytes, [&](Shard& shard, auto& chunk) {
           if (!shard.is_local()) return;
           recovery_.handle_copy_chunk(sender, shard, chunk);
+          if (!shard.is_recovered) return;
           anti_entropy_.handle_copy_chunk(shard, chunk);
           for (const auto& entry : chunk.entries()) handle_value(shard, entry.call_name());
+        });
+      case MessageType::kTimelineChange:
+        return dispatch_copy_message<proto::TimelineChange>(bytes, [&](Shard& shard, auto& change) {
+          rotation_.handle_change(sender, shard, change);
+        });
+      case MessageType::kTimelineReceipt:
+        return dispatch_copy_message<proto::TimelineChange>(bytes, [&](Shard&, auto& change) {
+          rotation_.handle_receipt(sender, change);
+          recovery_.schedule_check();
         });
       case MessageType::kDelivery:
         return dispatch_message<proto::Delivery>(sender, bytes,
@@ -408,6 +448,10 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
     outbox_.handle_change(call_name);
   }
 
+  void handle_content(Shard& shard) {
+    for (const auto& [call_name, entry] : shard.registers) handle_value(shard, call_name);
+  }
+
   void handle_boot_change(NodeIndex node) override { recovery_.handle_boot_change(node); }
   void handle_rollback() override { recovery_.start_copies(); }
 
@@ -435,6 +479,7 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
   PeerNetwork network_;
   Presence presence_;
   Acceptor acceptor_;
+  TimelineRotation rotation_;
   Recovery recovery_;
   AntiEntropy anti_entropy_;
   Learner learner_;
@@ -500,10 +545,8 @@ bool Replica::needs_restart(const ReplicaOptions& options) const {
   return implementation_->needs_restart(options);
 }
 
-RestartRequest Replica::get_restart_request() const {
-  const RegisterStore& store = implementation_->store_;
-  if (store.get_identity().is_foreign()) return RestartRequest::kEmptyDisk;
-  return store.is_removal_durable() ? RestartRequest::kSameDisk : RestartRequest::kNone;
+bool Replica::is_restart_requested() const {
+  return implementation_->store_.is_removal_durable();
 }
 
 void Replica::reload_config(TimePoint now, ReplicaOptions options) {
@@ -541,6 +584,20 @@ RecoveredShards Replica::list_recovered_shards() const {
     if (shard.is_recovered) shards.indexes.push_back(shard.index);
   }
   return shards;
+}
+
+void Replica::initialize_disk(TimePoint now, std::function<void(bool)> handle_result) {
+  implementation_->advance_time(now).initialize_disk(std::move(handle_result));
+}
+
+ShardSnapshot Replica::export_shard(uint32_t index) const {
+  const std::vector<Shard*>& shards = implementation_->context_.shard_table;
+  return index < shards.size() ? take_snapshot(*shards[index]) : ShardSnapshot{};
+}
+
+void Replica::install_shard(TimePoint now, const ShardInstallation& installation,
+                            std::function<void(InstallResult)> handle_result) {
+  implementation_->advance_time(now).install_shard(installation, std::move(handle_result));
 }
 
 EventBatch Replica::take_events(TimePoint now, size_t target_count) {

@@ -11,6 +11,7 @@
 #include "base/random.h"
 #include "cluster/cluster_config.h"
 #include "cluster/cluster_keys.h"
+#include "directory/shard_state.h"
 #include "directory/storage.h"
 #include "membership/protocol.h"
 #include "membership/roster.h"
@@ -152,7 +153,8 @@ struct PeerStatus {
   bool is_reachable = false;
   // Whether its cluster file places the shards differently, so that it is ignored.
   bool has_placement_mismatch = false;
-  // Whether its disk is not known to be of the same directory, so that it is ignored.
+  // Whether its disk has another directory id, or only one of the two has an id, so that it is
+  // ignored.
   bool has_directory_mismatch = false;
   bool is_disk_stalled = false;
   // Whether a recovery needs it although it is no replica: it leaves the shard, or the directory
@@ -192,17 +194,10 @@ struct ReplicaStatus {
   size_t undelivered_record_count = 0;
   size_t client_session_count = 0;
   size_t queued_request_count = 0;
+  DiskStatus disk;
+  std::vector<StoppedShard> stopped_shards;
   std::vector<PeerStatus> peers;
   ReplicaCounters counters;
-};
-
-// What a Replica asks of its driver.
-enum class RestartRequest : uint8_t {
-  kNone,
-  // Replace it with one on the same disk.
-  kSameDisk,
-  // The disk is of another directory. Replace it with one on an empty disk.
-  kEmptyDisk,
 };
 
 // One directory node: its replicas of all shards placed on it. Sans-I/O and single-threaded. Reread
@@ -234,8 +229,9 @@ class Replica {
   // Whether `options` has another placement, which only a new Replica on the same disk can adopt.
   // Throws std::runtime_error if that would refuse it, or if the step has to wait for a node.
   bool needs_restart(const ReplicaOptions& options) const;
-  // Call it after handle_timeout().
-  RestartRequest get_restart_request() const;
+  // Whether the other nodes have removed this one, which a new Replica on the same disk then
+  // follows. Call it after handle_timeout().
+  bool is_restart_requested() const;
   // Applies new keys and node addresses. Throws std::runtime_error, and changes nothing, for
   // options that the constructor would reject.
   void reload_config(TimePoint now, ReplicaOptions options);
@@ -256,6 +252,17 @@ class Replica {
   // Returns those of `call_ids` that this node knows, also from local state.
   std::vector<CallInstance> find_instances(const std::vector<CallId>& call_ids) const;
   ReplicaStatus get_status() const;
+
+  // Makes a blank disk one of a new directory, which starts once every node's disk is. Calls
+  // `handle_result(true)` when that is durable, or `handle_result(false)` at once for another disk.
+  // Neither this callback nor that of install_shard is called if the disk fails.
+  void initialize_disk(TimePoint now, std::function<void(bool is_accepted)> handle_result);
+  // Returns this disk's copy, which is empty if the node holds none or `index` is no shard's.
+  ShardSnapshot export_shard(uint32_t index) const;
+  // Replaces this disk's copy, and reports kInstalled when that is durable. The shard starts once
+  // all its replicas run, most have this timeline, and no intact one has another.
+  void install_shard(TimePoint now, const ShardInstallation& installation,
+                     std::function<void(InstallResult)> handle_result);
 
   // Returns the events that this node should deliver now, and adds no further call's once it has
   // `target_count`. Call it a few times per second, and finish_events for each batch with events.

@@ -91,8 +91,14 @@ struct Register {
 // The accepted values of a shard, by call name.
 struct ShardContent {
   std::map<std::string, std::pair<Ballot, ValuePointer>> values;
+  // See Shard.
   uint64_t purge_floor = 0;
+  int64_t min_issue_time_ms = 0;
+  uint64_t restore_counter = 0;
 };
+
+// See TimelineRotation.
+enum class RotationPhase : uint8_t { kNone, kIdAdded, kIdsErased };
 
 struct Shard {
   uint32_t index = 0;
@@ -106,6 +112,10 @@ struct Shard {
   std::vector<std::string> recovering_names;
   // Durable. See handover.h.
   proto::Handover handover;
+  // Durable.
+  proto::Timeline timeline;
+  // The furthest phase that this process has applied to `timeline`.
+  RotationPhase rotation_phase = RotationPhase::kNone;
   // Every register has promised every ballot up to this counter.
   uint64_t promised_counter = 0;
   // Values accepted at this counter or below are void.
@@ -113,10 +123,8 @@ struct Shard {
   // Durable: the counter of the latest recovery in which most disks may have been old. A value of
   // this version or below may have had later versions, which are lost.
   uint64_t restore_counter = 0;
-  // Durable: the Unix time of the latest such recovery of a disk that was not empty.
-  int64_t restore_time_ms = 0;
-  // Durable: the Unix time at which all replicas started empty in a directory that had run before.
-  int64_t empty_start_time_ms = 0;
+  // Durable: a restore has revoked the tokens that were issued before this Unix time.
+  int64_t min_issue_time_ms = 0;
   // Ordered, so that a copy can resume after a name.
   std::map<std::string, Register> registers;
   // Finds a register in two cache misses instead of twenty. The keys point into `registers`.

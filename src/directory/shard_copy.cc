@@ -28,8 +28,7 @@ proto::CopyChunk build_copy_chunk(const Shard& shard, const proto::CopyRequest& 
   chunk.set_is_recovered(shard.is_recovered);
   chunk.set_purge_floor(shard.purge_floor);
   chunk.set_restore_counter(shard.restore_counter);
-  chunk.set_restore_time_ms(shard.restore_time_ms);
-  chunk.set_empty_start_time_ms(shard.empty_start_time_ms);
+  chunk.set_min_issue_time_ms(shard.min_issue_time_ms);
   chunk.set_counter(counter);
   const absl::flat_hash_set<uint64_t> known_fingerprints(request.known_fingerprints().begin(),
                                                          request.known_fingerprints().end());
@@ -54,8 +53,7 @@ proto::CopyChunk build_copy_chunk(const Shard& shard, const proto::CopyRequest& 
 
 void adopt_copy_chunk(RegisterStore& store, Shard& shard, const proto::CopyChunk& chunk) {
   store.raise_purge_floor(shard, chunk.purge_floor());
-  store.observe_restore(shard, chunk.restore_counter(), chunk.restore_time_ms());
-  store.observe_empty_start(shard, chunk.empty_start_time_ms());
+  store.raise_restore_counter(shard, chunk.restore_counter());
   for (const proto::CopyChunk::Entry& entry : chunk.entries()) {
     const Ballot ballot = Ballot::decode(entry.accepted());
     const Register* known = shard.find_register(entry.call_name());
@@ -66,18 +64,16 @@ void adopt_copy_chunk(RegisterStore& store, Shard& shard, const proto::CopyChunk
   }
 }
 
-void merge_copy_chunk(ShardContent& content, Shard& shard, const proto::CopyChunk& chunk) {
-  content.purge_floor = std::max(content.purge_floor, chunk.purge_floor());
+void stage_copy_chunk(ShardContent& content, const proto::CopyChunk& chunk,
+                      const std::function<ValuePointer(const std::string&, Ballot)>& find_value) {
+  content.purge_floor = chunk.purge_floor();
+  content.min_issue_time_ms = chunk.min_issue_time_ms();
+  content.restore_counter = chunk.restore_counter();
   for (const proto::CopyChunk::Entry& entry : chunk.entries()) {
     const Ballot ballot = Ballot::decode(entry.accepted());
-    auto& latest = content.values[entry.call_name()];
-    if (ballot <= latest.first) continue;
-    const Register* known = shard.find_register(entry.call_name());
-    if (ValuePointer value = known != nullptr && known->accepted == ballot
-                                 ? known->value
-                                 : parse_value(entry.value())) {
-      latest = {ballot, std::move(value)};
-    }
+    ValuePointer value = find_value(entry.call_name(), ballot);
+    if (!value) value = parse_value(entry.value());
+    if (value) content.values.try_emplace(content.values.end(), entry.call_name(), ballot, value);
   }
 }
 

@@ -14,7 +14,9 @@ proto::CopyChunk build_copy_chunk(const Shard& shard, const proto::CopyRequest& 
 
 // Adopts the chunk's purge floor, and its values where they are later than the shard's.
 void adopt_copy_chunk(RegisterStore& store, Shard& shard, const proto::CopyChunk& chunk);
-// Merges `chunk` into `content`, which shares the values that `shard` has too.
-void merge_copy_chunk(ShardContent& content, Shard& shard, const proto::CopyChunk& chunk);
+// Adds the chunk to a donor's staged `content`. `find_value` returns a call's value of a ballot if
+// that is in memory already, or null.
+void stage_copy_chunk(ShardContent& content, const proto::CopyChunk& chunk,
+                      const std::function<ValuePointer(const std::string&, Ballot)>& find_value);
 
 }  // namespace listcast::directory

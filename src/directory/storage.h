@@ -9,6 +9,9 @@
 
 namespace listcast::directory {
 
+// A storage that has lost entries adds this key, atomically with its repair. The replica erases it.
+inline constexpr const char* kDamageKey = "damaged";
+
 struct StorageWrite {
   std::string key;
   // No value erases the key.

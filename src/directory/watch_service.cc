@@ -29,8 +29,6 @@ constexpr double kMaxTimedPushBurst = 256;
 constexpr Duration kRepairDelay = 900ms;
 // One token opens any number of sessions. This bounds their cost per commit.
 constexpr size_t kMaxWatcherCount = 256;
-// By then every member has renewed its ticket, which writes its call.
-constexpr Duration kDiskReturnTimeout = 2h;
 
 // A watcher that is still joining gets its first roster with the answer to its join.
 void observe_join(ClientSession& client, const proto::CallValue& committed_value) {
@@ -302,11 +300,8 @@ void WatchService::repair_commit(const std::string& call_name) {
   uint64_t held_version = 0;
   for (const ClientSession* client : call.watchers)
     held_version = std::max(held_version, client->roster_version);
-  // A tombstone would outrank the value on the disks from before an empty start, which may return.
-  const bool awaits_disks =
-      context_.get_wall_time() < WallTime(1ms * shard.empty_start_time_ms) + kDiskReturnTimeout;
-  const bool is_watcher_ahead = has_value ? held_version > entry->value->version()
-                                          : held_version > shard.purge_floor && !awaits_disks;
+  const bool is_watcher_ahead =
+      held_version > (has_value ? entry->value->version() : shard.purge_floor);
   if (has_value && !is_watcher_ahead && entry->value->version() <= entry->get_committed_version())
     return;
   const bool is_needed = std::ranges::any_of(call.watchers, [&](const ClientSession* client) {

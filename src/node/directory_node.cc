@@ -154,6 +154,10 @@ class DirectoryNode {
           report_overflow(now);
           const directory::ReplicaStatus status = replica_->get_status();
           log_availability(now, status);
+          if (!status.stopped_shards.empty() &&
+              status.stopped_shards.front().reason == directory::StopReason::kUninitialized) {
+            replica_->initialize_disk(now, [](bool) {});
+          }
           if (backend_server_) backend_server_->set_replica_status(status);
         }
         handle_restart_request();
@@ -263,32 +267,22 @@ class DirectoryNode {
   }
 
   void handle_restart_request() {
-    const directory::RestartRequest request = replica_->get_restart_request();
-    if (request == directory::RestartRequest::kNone) return;
+    if (!replica_->is_restart_requested()) return;
     stop_replica(0s);
-    if (request == directory::RestartRequest::kSameDisk)
-      return spdlog::info("the other nodes have removed this one, so it hands over its shards");
-    reopen_database(/*is_foreign=*/true);
+    spdlog::info("the other nodes have removed this one, so it hands over its shards");
   }
 
   // Closing and opening wait for the disk, so they run on another thread.
-  void reopen_database(bool is_foreign = false) {
+  void reopen_database() {
     retry_time_ = kNever;
-    reopening_ =
-        std::async(std::launch::async, [this, is_foreign, storage = std::move(storage_)]() mutable {
-          storage.reset();
-          try {
-            if (is_foreign) {
-              spdlog::error(
-                  "the database is of another directory than that of most nodes; it is now {}, and "
-                  "this node starts with an empty one",
-                  directory::archive_database(options_.data_directory).string());
-            }
-            loop_.post([this, opened = open_database()] { restart_replica(*opened); });
-          } catch (const std::runtime_error& error) {
-            loop_.post([this, text = std::string(error.what())] { handle_storage_failure(text); });
-          }
-        });
+    reopening_ = std::async(std::launch::async, [this, storage = std::move(storage_)]() mutable {
+      storage.reset();
+      try {
+        loop_.post([this, opened = open_database()] { restart_replica(*opened); });
+      } catch (const std::runtime_error& error) {
+        loop_.post([this, text = std::string(error.what())] { handle_storage_failure(text); });
+      }
+    });
   }
 
   void restart_replica(OpenedDatabase& opened) {

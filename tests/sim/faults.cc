@@ -49,7 +49,7 @@ void Faults::kill_replica(ReplicaProcess& replica, Duration duration, DiskDamage
     world.print_trace("{} gets an {} disk", replica.get_name(), is_old ? "old" : "empty");
     replica.get_disk().replace_entries(is_old ? world.draw_item(snapshots_[&replica])
                                               : Disk::Entries());
-    damaged_replicas_.insert(&replica);
+    if (damaged_replicas_.insert(&replica).second) supervise_disk(replica);
   } else if (damage != DiskDamage::kNone) {
     world.print_trace("{} loses power", replica.get_name());
     replica.get_disk().lose_power();
@@ -59,6 +59,22 @@ void Faults::kill_replica(ReplicaProcess& replica, Duration duration, DiskDamage
     record_fault({.action = FaultAction::kRestart}, {&replica});
   });
   world.schedule_after(duration, [&replica] { replica.start_process(); });
+}
+
+// A disk from before the latest cold start stops the next one, until the operator empties it.
+void Faults::supervise_disk(ReplicaProcess& replica) {
+  if (!damaged_replicas_.contains(&replica)) return;
+  const auto names_disk = [&](const directory::StoppedShard& shard) {
+    return shard.reason == directory::StopReason::kTimelinesDiffer &&
+           std::ranges::count(shard.node_names, replica.get_name()) > 0;
+  };
+  if (std::ranges::any_of(replica.list_stopped_shards(), names_disk)) {
+    cluster_.world.print_trace("the operator empties the disk of {}", replica.get_name());
+    replica.kill_process();
+    replica.get_disk().replace_entries({});
+    replica.start_process();
+  }
+  cluster_.world.schedule_after(200ms, [this, &replica] { supervise_disk(replica); });
 }
 
 void Faults::pause_process(Process& process, Duration duration) {

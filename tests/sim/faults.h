@@ -60,6 +60,7 @@ class Faults {
   void snapshot_disks();
 
  private:
+  void supervise_disk(ReplicaProcess& replica);
   size_t record_fault(lab::Fault fault, const Processes& target, const Processes& side_b = {});
   void add_rule(const Processes& sources, const Processes& destinations, NetworkRule rule,
                 Duration duration);

@@ -17,6 +17,8 @@ void ReplicaProcess::create_core() {
       read_clock(), read_wall_clock(), options_, disk_.read_state(),
       directory::ReplicaEnvironment{client_socket_, peer_socket_, client_socket_, *this,
                                     get_world().get_random()});
+  // The operator runs `listcast directory init` once.
+  if (std::exchange(is_first_start_, false)) core_->initialize_disk(read_clock(), [](bool) {});
 }
 
 void ReplicaProcess::destroy_core() {
@@ -49,6 +51,10 @@ bool ReplicaProcess::is_recovered() const {
   if (!core_) return false;
   const directory::ReplicaStatus status = core_->get_status();
   return status.recovered_shard_count == status.shard_count;
+}
+
+std::vector<directory::StoppedShard> ReplicaProcess::list_stopped_shards() const {
+  return is_running() ? core_->get_status().stopped_shards : std::vector<directory::StoppedShard>{};
 }
 
 void ReplicaProcess::watch_recovery(std::function<void()> handle_recovery) {

@@ -15,6 +15,7 @@ class ReplicaProcess final : public Process, private directory::Storage {
 
   Disk& get_disk() { return disk_; }
   bool is_recovered() const;
+  std::vector<directory::StoppedShard> list_stopped_shards() const;
   // Calls `handle_recovery` once, when this or a later process has recovered every shard.
   void watch_recovery(std::function<void()> handle_recovery);
   // `handle_result` is not called if the process dies first.
@@ -35,6 +36,7 @@ class ReplicaProcess final : public Process, private directory::Storage {
   Socket client_socket_;
   Socket peer_socket_;
   Disk disk_;
+  bool is_first_start_ = true;
   std::unique_ptr<directory::Replica> core_;
   std::vector<std::function<void()>> recovery_handlers_;
 };

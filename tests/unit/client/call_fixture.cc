@@ -58,6 +58,7 @@ void CallFixture::start_directory() {
       directory::StoredState{},
       directory::ReplicaEnvironment{*directory_port_, network_.bind(node.peer_address.advertised),
                                     *directory_port_, *this, random_});
+  replica_->initialize_disk(now(), [](bool) {});
   directory_port_->handle_datagram = [this](const SocketAddress& source, MutableBytes datagram) {
     replica_->handle_client_datagram(now(), source, datagram);
   };

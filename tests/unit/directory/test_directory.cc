@@ -58,10 +58,16 @@ void DirectoryTest::start_cluster(uint32_t node_count, uint32_t replica_count,
     };
   }
   for (const cluster::DirectoryNode& node : config->directories) create_node(node);
+  initialize_disks();
   for (size_t index = 0; index < nodes.size(); ++index) {
     ASSERT_TRUE(wait_until([&] { return is_available(index); }, 10s));
   }
   run_for(500ms);
+}
+
+void DirectoryTest::initialize_disks() {
+  for (TestNode& node : nodes)
+    node.replica->initialize_disk(network.now, [](bool is_accepted) { EXPECT_TRUE(is_accepted); });
 }
 
 void DirectoryTest::create_node(const cluster::DirectoryNode& description) {
@@ -92,11 +98,9 @@ void DirectoryTest::create_node(const cluster::DirectoryNode& description) {
       node.replica->handle_write_completion(network.now, batch.sequence);
     }
     node.replica->handle_timeout(network.now);
-    const RestartRequest request = node.replica->get_restart_request();
-    if (request == RestartRequest::kNone) return;
+    if (!node.replica->is_restart_requested()) return;
     const ReplicaOptions options = node.options;
-    if (request == RestartRequest::kEmptyDisk) ++node.archive_count;
-    request == RestartRequest::kEmptyDisk ? erase_disk(index) : kill_node(index);
+    kill_node(index);
     start_node(index, options);
   };
   start_node(nodes.size() - 1);

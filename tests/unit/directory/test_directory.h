@@ -39,8 +39,6 @@ struct TestNode final : Storage {
   // Those of the latest start.
   ReplicaOptions options;
   StoredState disk;
-  // How often the node has found its disk foreign.
-  size_t archive_count = 0;
   std::deque<Batch> batches;
   MemoryNetwork::Port* client_port = nullptr;
   MemoryNetwork::Port* peer_port = nullptr;
@@ -67,6 +65,7 @@ class DirectoryTest : public ::testing::Test {
  protected:
   // Starts `node_count` nodes, each in its own site, and waits until all are available.
   void start_cluster(uint32_t node_count = 3, uint32_t replica_count = 0, uint32_t shard_count = 4);
+  void initialize_disks();
   void create_node(const cluster::DirectoryNode& description);
   // Starts a new node. The others adopt the new cluster file when they restart.
   void add_node(const std::string& site);

@@ -1,0 +1,68 @@
+#include "directory/cold_start.h"
+
+#include <algorithm>
+#include <set>
+
+#include "directory/handover.h"
+#include "directory/timeline.h"
+
+namespace listcast::directory {
+namespace {
+
+using Disks = std::map<std::string, DiskReport>;
+using Names = std::set<std::string>;
+
+Names list_lost_disks(const std::vector<std::string>& replica_names, const Disks& disks,
+                      bool is_settled) {
+  std::set<std::vector<std::string>> placements = {replica_names};
+  for (const auto& [name, disk] : disks) {
+    if (!is_settled) placements.merge(list_open_placements(disk.handover));
+  }
+  Names lost_names;
+  for (std::vector<std::string> names : placements) {
+    const size_t replica_count = names.size();
+    std::erase_if(names, [&](const std::string& name) {
+      const auto disk = disks.find(name);
+      return disk != disks.end() && disk->second.timeline.is_intact();
+    });
+    if (2 * names.size() >= replica_count) lost_names.insert(names.begin(), names.end());
+  }
+  return lost_names;
+}
+
+Names list_divergent_disks(Disks disks) {
+  std::erase_if(disks, [](const auto& disk) {
+    return !disk.second.timeline.is_intact() || disk.second.timeline.ids().empty();
+  });
+  std::map<std::string, size_t> conflict_counts;
+  size_t min_count = disks.size();
+  for (const auto& [name, disk] : disks) {
+    const proto::Timeline& timeline = disk.timeline;
+    conflict_counts[name] = std::ranges::count_if(disks, [&](const auto& other) {
+      return are_timelines_different(timeline.ids(), other.second.timeline.ids());
+    });
+    min_count = std::min(min_count, conflict_counts[name]);
+  }
+  Names conflicting_names;
+  Names outside_names;
+  for (const auto& [name, count] : conflict_counts) {
+    if (count > 0) conflicting_names.insert(name);
+    if (count > min_count) outside_names.insert(name);
+  }
+  // A disk of the only largest group conflicts with exactly the disks outside it.
+  return outside_names.size() == min_count ? outside_names : conflicting_names;
+}
+
+}  // namespace
+
+std::optional<StoppedShard> check_cold_start(const Shard& shard,
+                                             const std::vector<std::string>& replica_names,
+                                             const Disks& disks, bool is_settled) {
+  if (const Names names = list_divergent_disks(disks); !names.empty())
+    return StoppedShard{shard.index, StopReason::kTimelinesDiffer, {names.begin(), names.end()}};
+  if (const Names names = list_lost_disks(replica_names, disks, is_settled); !names.empty())
+    return StoppedShard{shard.index, StopReason::kTooFewIntactDisks, {names.begin(), names.end()}};
+  return std::nullopt;
+}
+
+}  // namespace listcast::directory

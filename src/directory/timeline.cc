@@ -1,0 +1,50 @@
+#include "directory/timeline.h"
+
+namespace listcast::directory {
+namespace {
+
+bool is_intact(const proto::StoredNode& node, const proto::StoredShard& shard, bool is_replica) {
+  if (node.is_blank()) return false;
+  // Releases before 0.5.0 did not record whether the disk had ever recovered the shard.
+  if (!shard.has_handover()) return is_replica;
+  return (is_replica && shard.handover().is_settled()) ||
+         std::ranges::count(shard.handover().previous_names(), node.name()) > 0;
+}
+
+}  // namespace
+
+void add_timeline_id(proto::Timeline& timeline, uint64_t id) {
+  if (std::ranges::count(timeline.ids(), id) == 0) timeline.add_ids(id);
+}
+
+void merge_timeline(proto::Timeline& timeline, const proto::Timeline& other) {
+  for (const uint64_t id : other.ids()) add_timeline_id(timeline, id);
+  timeline.set_is_derived(timeline.is_derived() || other.is_derived());
+}
+
+proto::Timeline make_timeline(uint64_t id) {
+  proto::Timeline timeline;
+  timeline.add_ids(id);
+  timeline.set_is_intact(true);
+  return timeline;
+}
+
+proto::Timeline derive_timeline(const proto::StoredNode& node, const proto::StoredShard& shard,
+                                bool is_replica) {
+  if (!is_intact(node, shard, is_replica)) return {};
+  // Release 0.4.0 stored no directory id, and the releases before it no lineage id either.
+  proto::Timeline timeline =
+      make_timeline(node.directory_id() != 0 ? node.directory_id() : node.lineage_id());
+  timeline.set_is_derived(true);
+  if (node.directory_id() != 0) return timeline;
+  for (const proto::StoredNode::Peer& peer : node.peers()) {
+    add_timeline_id(timeline, peer.seen_position().lineage_id());
+    // Every list begins with 0.
+    for (const uint64_t id : peer.seen_position().ended_lineage_ids()) {
+      if (id != 0) add_timeline_id(timeline, id);
+    }
+  }
+  return timeline;
+}
+
+}  // namespace listcast::directory

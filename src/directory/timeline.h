@@ -1,0 +1,29 @@
+// A timeline is one history of a shard. Ballots order values only within it, because a restore sets
+// the ballot counter back. Each disk stores a set of ids per shard, and two disks are on one
+// timeline if their sets intersect. timeline_rotation.h replaces the ids.
+#pragma once
+
+#include <algorithm>
+
+#include "directory/shard.h"
+
+namespace listcast::directory {
+
+// A disk without ids has never held the shard, and differs from none.
+bool are_timelines_different(const auto& left_ids, const auto& right_ids) {
+  return !left_ids.empty() && !right_ids.empty() &&
+         std::ranges::find_first_of(left_ids, right_ids) == left_ids.end();
+}
+
+void add_timeline_id(proto::Timeline& timeline, uint64_t id);
+// Adds the ids of `other`.
+void merge_timeline(proto::Timeline& timeline, const proto::Timeline& other);
+// Returns the timeline of an intact disk that has only `id`.
+proto::Timeline make_timeline(uint64_t id);
+
+// Returns the timeline of a copy that a release up to 0.5.0 wrote, which stored none. `node` and
+// `shard` are that disk's records, and `is_replica` refers to its placement.
+proto::Timeline derive_timeline(const proto::StoredNode& node, const proto::StoredShard& shard,
+                                bool is_replica);
+
+}  // namespace listcast::directory
