@@ -12,6 +12,23 @@ namespace {
 using Disks = std::map<std::string, DiskReport>;
 using Names = std::set<std::string>;
 
+bool has_lost_no_vote(const std::string& name, const Disks& disks) {
+  const auto disk = disks.find(name);
+  if (disk != disks.end() && disk->second.timeline.is_intact()) return true;
+  size_t witness_count = 0;
+  for (const auto& [witness_name, witness] : disks) {
+    for (const proto::Handover::AddedNode& node : witness.handover.added_nodes()) {
+      const bool is_only_disk =
+          node.disk_id() == 0 || (disk != disks.end() && node.disk_id() == disk->second.disk_id);
+      if (witness.timeline.is_intact() && node.node_name() == name && is_only_disk &&
+          ++witness_count >= node.quorum_size()) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 Names list_lost_disks(const std::vector<std::string>& replica_names, const Disks& disks,
                       bool is_settled) {
   std::set<std::vector<std::string>> placements = {replica_names};
@@ -21,19 +38,14 @@ Names list_lost_disks(const std::vector<std::string>& replica_names, const Disks
   Names lost_names;
   for (std::vector<std::string> names : placements) {
     const size_t replica_count = names.size();
-    std::erase_if(names, [&](const std::string& name) {
-      const auto disk = disks.find(name);
-      return disk != disks.end() && disk->second.timeline.is_intact();
-    });
+    std::erase_if(names, [&](const std::string& name) { return has_lost_no_vote(name, disks); });
     if (2 * names.size() >= replica_count) lost_names.insert(names.begin(), names.end());
   }
   return lost_names;
 }
 
 Names list_divergent_disks(Disks disks) {
-  std::erase_if(disks, [](const auto& disk) {
-    return !disk.second.timeline.is_intact() || disk.second.timeline.ids().empty();
-  });
+  std::erase_if(disks, [](const auto& disk) { return !disk.second.timeline.is_intact(); });
   std::map<std::string, size_t> conflict_counts;
   size_t min_count = disks.size();
   for (const auto& [name, disk] : disks) {

@@ -9,6 +9,7 @@ namespace listcast::directory {
 struct DiskReport {
   proto::Timeline timeline;
   proto::Handover handover;
+  uint64_t disk_id = 0;
 };
 
 // Returns nothing if the intact ones among `disks`, by node name, hold every saved change of

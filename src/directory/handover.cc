@@ -12,6 +12,25 @@ const proto::Handover::ServedDisk* find_served_disk(const proto::Handover& hando
   return disk == disks.end() ? nullptr : &*disk;
 }
 
+// `handover` is the next one of a shard that has had `previous`.
+void list_added_nodes(proto::Handover& handover, const proto::Handover& previous,
+                      const std::string& own_name, const std::vector<std::string>& names) {
+  for (const proto::Handover::AddedNode& node : previous.added_nodes()) {
+    // In the next placement it could recover from other donors.
+    if (!std::ranges::binary_search(names, node.node_name())) *handover.add_added_nodes() = node;
+  }
+  if (std::ranges::count(handover.previous_names(), own_name) == 0) return;
+  std::set<std::string> added_names(names.begin(), names.end());
+  for (const std::vector<std::string>& earlier_names : list_open_placements(handover)) {
+    for (const std::string& name : earlier_names) added_names.erase(name);
+  }
+  for (const std::string& name : added_names) {
+    proto::Handover::AddedNode& node = *handover.add_added_nodes();
+    node.set_node_name(name);
+    node.set_quorum_size(handover.previous_names_size() / 2 + 1);
+  }
+}
+
 }  // namespace
 
 void start_handover(Shard& shard, const std::string& own_name,
@@ -34,6 +53,7 @@ void start_handover(Shard& shard, const std::string& own_name,
   for (const std::string& name : holder_names) {
     if (!is_replica(name)) handover.add_leaving_names(name);
   }
+  list_added_nodes(handover, shard.handover, own_name, names);
   handover.set_is_source(shard.is_recovered);
   if (shard.handover.is_source() && is_reversal(shard, names)) {
     handover.set_is_reversal_source(true);
@@ -103,6 +123,25 @@ bool grant_handover(Shard& shard, const std::string& node_name, uint64_t lineage
   proto::Handover::ServedDisk& disk = *shard.handover.add_served_disks();
   disk.set_node_name(node_name);
   disk.set_lineage_id(lineage_id);
+  return true;
+}
+
+bool observe_recovering_disk(Shard& shard, const std::string& node_name, uint64_t disk_id) {
+  using AddedNode = proto::Handover::AddedNode;
+  auto& nodes = *shard.handover.mutable_added_nodes();
+  const auto node = std::ranges::find(nodes, node_name, &AddedNode::node_name);
+  if (node == nodes.end()) return false;
+  if (disk_id == 0 || (node->disk_id() != 0 && node->disk_id() != disk_id)) {
+    nodes.erase(node);
+    return true;
+  }
+  node->set_disk_id(disk_id);
+  // From 1 replica to 5, the last one can recover from the other three.
+  const auto last_node = std::ranges::find(nodes, 0, &AddedNode::disk_id);
+  if (shard.nodes.size() == kMaxReplicaCount && shard.handover.previous_names_size() == 1 &&
+      std::ranges::count(nodes, 0, &AddedNode::disk_id) == 1) {
+    nodes.erase(last_node);
+  }
   return true;
 }
 

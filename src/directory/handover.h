@@ -36,6 +36,12 @@ bool record_recovery(Shard& shard, const std::string& node_name);
 // Make the shard durable before answering.
 bool grant_handover(Shard& shard, const std::string& node_name, uint64_t lineage_id);
 
+// Records that a disk of `node_name` asks for a copy. An added node cannot recover without asking
+// one of each majority of the previous replicas. If such a majority knows no other disk of it, it
+// has lost no vote, even if its disk is empty. Returns whether the shard changed; make it durable
+// before answering.
+bool observe_recovering_disk(Shard& shard, const std::string& node_name, uint64_t disk_id);
+
 // Returns whether complete copies from the nodes in `donors` hold every saved change of a shard
 // whose step is a reversal. No replica recovers without a copy from one node of each majority of
 // the sources, so one that such a majority has not served has never voted.

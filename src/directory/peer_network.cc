@@ -469,12 +469,6 @@ void PeerNetwork::record_peer_state(NodeIndex sender, const proto::Challenge& ch
   for (Shard* shard : context_.shard_table) {
     if (!shard->recovering_names.empty() && is_voting(sender, *shard))
       store_.observe_recovery(*shard, context_.placement.node_names[sender]);
-    // Any vote that this node may have lost as a former replica has been handed over.
-    if (!shard->timeline.is_intact() && !shard->is_local() &&
-        count_voting_peers(*shard) == shard->nodes.size()) {
-      shard->timeline.set_is_intact(true);
-      store_.mark_shard_dirty(*shard);
-    }
   }
 
   DurablePositions& positions = store_.get_positions();

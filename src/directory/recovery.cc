@@ -106,14 +106,16 @@ void Recovery::handle_copy_request(NodeIndex sender, Shard& shard,
   if (request.lineage_id() == 0)
     return network_.send_message(sender, MessageType::kCopyChunk, chunk);
 
+  const std::string& sender_name = context_.placement.node_names[sender];
+  const bool is_added = observe_recovering_disk(shard, sender_name, request.disk_id());
   const bool is_granted =
-      grant_handover(shard, context_.placement.node_names[sender], request.lineage_id());
+      grant_handover(shard, sender_name, request.lineage_id()) || request.is_source();
   *chunk.mutable_handover() = shard.handover;
   *chunk.mutable_timeline() = shard.timeline;
-  if (!is_granted && !request.is_source()) {
-    revoke_sources(*chunk.mutable_handover());
+  chunk.set_disk_id(store_.get_disk_id());
+  if (!is_granted) revoke_sources(*chunk.mutable_handover());
+  if (!is_granted && !is_added)
     return network_.send_message(sender, MessageType::kCopyChunk, chunk);
-  }
   store_.mark_shard_dirty(shard);
   store_.run_when_durable([this, sender, chunk = std::move(chunk)] {
     network_.send_message(sender, MessageType::kCopyChunk, chunk);
@@ -132,6 +134,7 @@ void Recovery::handle_copy_chunk(NodeIndex sender, Shard& shard, const proto::Co
   const proto::Timeline timeline = read_timeline(sender, chunk);
   if (!transfer->donor_timeline) {
     transfer->donor_timeline = timeline;
+    transfer->donor_disk_id = chunk.disk_id();
   } else if (copy->stop &&
              timeline.SerializeAsString() != transfer->donor_timeline->SerializeAsString()) {
     return restart_transfer(*copy, *transfer);
@@ -199,7 +202,8 @@ void Recovery::resume_transfers(ShardCopy& copy) {
 void Recovery::handle_timeout() {
   if (deadline_ > context_.now) return;
   deadline_ = context_.now + kCheckInterval;
-  if (!store_.get_directory_id().get_id()) return;
+  // The requests carry the disk id, which the first batch stores.
+  if (!store_.get_directory_id().get_id() || !store_.is_placement_durable()) return;
   copies_.remove_if([this](ShardCopy& copy) { return try_finish_copy(copy); });
 
   std::vector<size_t> in_flight_counts(windows_.size());
@@ -256,6 +260,7 @@ void Recovery::request_chunk(const Shard& shard, Transfer& transfer) {
   request.set_after_name(transfer.after_name);
   // A disk of a release before 0.4.0 has the id 0, which marks a catch-up. All other ids are odd.
   request.set_lineage_id(store_.get_positions().get_lineage_id() | 1);
+  request.set_disk_id(store_.get_disk_id());
   request.set_is_source(is_any_source(shard.handover));
   network_.send_message(transfer.donor, MessageType::kCopyRequest, request);
   transfer.timeout = context_.now + network_.get_retransmission_timeout(transfer.donor);
@@ -337,11 +342,11 @@ std::optional<StoppedShard> Recovery::check_disks(const ShardCopy& copy) const {
   const Shard& shard = *copy.shard;
   const std::vector<std::string>& replica_names = context_.placement.shard_names[shard.index];
   std::map<std::string, DiskReport> disks = {
-      {context_.options.node_name, {shard.timeline, shard.handover}}};
+      {context_.options.node_name, {shard.timeline, shard.handover, store_.get_disk_id()}}};
   for (const Transfer& transfer : copy.transfers) {
     if (is_required(copy, transfer) && transfer.donor_timeline) {
-      disks[context_.placement.node_names[transfer.donor]] = {*transfer.donor_timeline,
-                                                              transfer.donor_handover};
+      disks[context_.placement.node_names[transfer.donor]] = {
+          *transfer.donor_timeline, transfer.donor_handover, transfer.donor_disk_id};
     }
   }
   // Another replica has found the same boots on one timeline, and its rotation overtakes the reads.

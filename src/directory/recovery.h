@@ -56,6 +56,7 @@ class Recovery {
     bool is_suspended = false;
     // Of the first chunk, if there has been one.
     std::optional<proto::Timeline> donor_timeline;
+    uint64_t donor_disk_id = 0;
     ShardContent content;
   };
 

@@ -46,6 +46,7 @@ void replace_value(NodeContext& context, Register& entry, ValuePointer value) {
 void mark_damaged(Shard& shard) {
   shard.timeline.clear_is_intact();
   shard.handover.clear_is_settled();
+  shard.handover.clear_added_nodes();
 }
 
 }  // namespace
@@ -88,6 +89,7 @@ void RegisterStore::load_state(const StoredState& state) {
   const bool is_intact = load_registers(state) && has_shards && has_node && !has_damage_entry_;
   const bool is_current = is_intact && state.is_current;
   if (!is_current) positions_.start_lineage();
+  disk_id_ = is_intact && node.disk_id() != 0 ? node.disk_id() : positions_.get_lineage_id() | 1;
   // The restart marker shows that the monotonic clock has kept running.
   if (is_current && node.has_clock_epoch_ms())
     context_.clock.restore_majority_epoch(WallTime(1ms * node.clock_epoch_ms()));
@@ -187,8 +189,7 @@ void RegisterStore::erase_registers(Shard& shard) {
   for (const auto& [call_name, entry] : shard.registers) mark_dirty(shard, call_name);
   shard.register_index.clear();
   shard.registers.clear();
-  shard.timeline.clear_ids();
-  shard.timeline.clear_is_derived();
+  shard.timeline.Clear();
 }
 
 DiskStatus RegisterStore::get_disk_status() const {
@@ -219,11 +220,9 @@ bool RegisterStore::update_directory_id() {
   if (change == DirectoryId::Change::kNone) return false;
   is_node_dirty_ = true;
   if (change == DirectoryId::Change::kAdopted) return true;
-  for (Shard* shard : context_.shard_table) {
-    if (shard->is_local())
-      shard->timeline = make_timeline(mix_bits(directory_id_.get_id().value_or(0)));
-    shard->timeline.set_is_intact(true);
-    mark_shard_dirty(*shard);
+  for (Shard& shard : context_.shards) {
+    shard.timeline = make_timeline(mix_bits(directory_id_.get_id().value_or(0)));
+    mark_shard_dirty(shard);
   }
   return true;
 }
@@ -402,6 +401,7 @@ bool RegisterStore::detect_rollback(const proto::SeenPosition& seen) {
   const bool has_lost_writes = positions_.has_lost_writes(seen);
   if (!has_lost_writes && !positions_.has_later_lineage(seen)) return false;
   positions_.start_lineage();
+  if (has_lost_writes) disk_id_ = positions_.get_lineage_id();
   is_node_dirty_ = true;
   ++context_.counters.rollback_count;
   // The fence then discounts the votes that were lost.
@@ -458,6 +458,7 @@ void RegisterStore::start_batch() {
     node.set_clock_epoch_ms(epoch->time_since_epoch() / 1ms);
   positions_.start_batch(!dirty_registers_.empty(), node);
   directory_id_.store_id(node);
+  node.set_disk_id(disk_id_);
   if (std::exchange(has_damage_entry_, false)) writes.push_back({kDamageKey});
   writes.push_back({std::string(kNodeKey), node.SerializeAsString()});
   for (const uint32_t index : std::exchange(dirty_shards_, {})) {

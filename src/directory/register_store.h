@@ -72,6 +72,8 @@ class RegisterStore {
   bool is_removal_durable() const { return is_removal_durable_; }
 
   const DirectoryId& get_directory_id() const { return directory_id_; }
+  // See proto::StoredNode.
+  uint64_t get_disk_id() const { return disk_id_; }
   DiskStatus get_disk_status() const;
   // The disk is blank. Calls `handle_durable` once it has stored its part in the initialization.
   void initialize_disk(std::function<void()> handle_durable);
@@ -115,6 +117,7 @@ class RegisterStore {
   Storage& storage_;
   DurablePositions positions_;
   DirectoryId directory_id_;
+  uint64_t disk_id_ = 0;
   uint64_t previous_placement_hash_ = 0;
   uint64_t removal_base_hash_ = 0;
   bool is_removal_durable_ = false;

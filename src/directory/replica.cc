@@ -213,7 +213,6 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
     if (!store_.get_disk_status().is_blank) return handle_result(false);
     store_.initialize_disk([this, callback = std::move(handle_result)] {
       network_.announce_status();
-      recovery_.schedule_check();
       callback(true);
     });
   }

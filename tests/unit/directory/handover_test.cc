@@ -26,16 +26,6 @@ class HandoverTest : public PlacementFixture, public ::testing::WithParamInterfa
     std::ranges::set_difference(next, previous, &added);
   }
 
-  // Returns a site whose new node would get the shard.
-  std::string find_winning_site() const {
-    for (int index = 0;; ++index) {
-      std::string site = "new" + std::to_string(index);
-      cluster::ClusterConfig next = *config;
-      next.directories.push_back({.name = site + "-directory-0", .site = site});
-      if (std::ranges::count(membership::get_shard_nodes(next, 0), nodes.size()) > 0) return site;
-    }
-  }
-
   void save_join_on_previous_file(const std::string& identity) {
     const auto next_config = std::exchange(config, previous_config);
     save_join(identity);

@@ -28,15 +28,25 @@ class PlacementFixture : public DirectoryTest {
     edit_config([&](auto& next) { cluster::set_replica_count(next, count); });
   }
 
-  // Returns the indexes in `nodes` of the replicas of shard 0, in ascending order.
-  std::vector<size_t> list_replicas() const {
+  // Returns the indexes in `nodes` of the replicas of the shard, in ascending order.
+  std::vector<size_t> list_replicas(uint32_t shard_index = 0) const {
     std::vector<size_t> indexes;
-    for (const size_t index : membership::get_shard_nodes(*config, 0)) {
+    for (const size_t index : membership::get_shard_nodes(*config, shard_index)) {
       const auto node = std::ranges::find(nodes, config->directories[index].name, &TestNode::name);
       indexes.push_back(node - nodes.begin());
     }
     std::ranges::sort(indexes);
     return indexes;
+  }
+
+  // Returns a site whose new node would get shard 0.
+  std::string find_winning_site() const {
+    for (int index = 0;; ++index) {
+      std::string site = "new" + std::to_string(index);
+      cluster::ClusterConfig next = *config;
+      next.directories.push_back({.name = site + "-directory-0", .site = site});
+      if (std::ranges::count(membership::get_shard_nodes(next, 0), nodes.size()) > 0) return site;
+    }
   }
 
   size_t count_stored_calls(size_t index) const {

@@ -337,7 +337,11 @@ TEST_F(RecordDatabaseTest, AlteredOrMissingRecordIsDetected) {
     reopen();
     EXPECT_FALSE(state.is_current);
     EXPECT_NE(database->get_damage(), "");
-    EXPECT_EQ(state.entries, (Entries{{"b", "2"}}));
+    EXPECT_EQ(state.entries, (Entries{{"b", "2"}, {kDamageKey, ""}}));
+    // The repair has made the file consistent, and the process dies before its first write.
+    reopen();
+    EXPECT_TRUE(state.entries.contains(kDamageKey));
+    database->write_transaction({{kDamageKey}});
   }
 }
 
@@ -366,6 +370,8 @@ TEST_F(RecordDatabaseTest, RandomFileDamageNeverYieldsAWrongCurrentState) {
     if (iteration % 10 == 9) filesystem::resize_file(file, offset);
     reopen();
     EXPECT_TRUE(!state.is_current || state.entries == expected) << "offset " << offset;
+    const bool is_damage_reported = state.entries.erase(kDamageKey) > 0;
+    EXPECT_TRUE(is_damage_reported || state.entries.empty() || state.entries == expected);
     EXPECT_THAT(state.entries, ::testing::IsSubsetOf(expected));
     database->write_transaction(writes);
   }
