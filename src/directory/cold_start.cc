@@ -31,6 +31,13 @@ bool has_lost_no_vote(const std::string& name, const Disks& disks) {
 
 Names list_lost_disks(const std::vector<std::string>& replica_names, const Disks& disks,
                       bool is_settled) {
+  // A restore that has yet to reach a replica would undo the rotation there.
+  if (std::ranges::any_of(disks,
+                          [](const auto& disk) { return disk.second.timeline.is_installed(); })) {
+    Names names(replica_names.begin(), replica_names.end());
+    std::erase_if(names, [&](const auto& name) { return disks.at(name).timeline.is_intact(); });
+    return names;
+  }
   std::set<std::vector<std::string>> placements = {replica_names};
   for (const auto& [name, disk] : disks) {
     if (!is_settled) placements.merge(list_open_placements(disk.handover));

@@ -88,6 +88,11 @@ DirectoryId::Change DirectoryId::update_id() {
     if (claims.size() < get_node_count()) return Change::kNone;
     id_ = sum_nonces(claims);
     if (id_) return Change::kCreated;
+    // That claim may predate its nonce. If its disk was lost instead, it takes the id first.
+    const auto lacks_nonce = [](const DiskClaim& claim) {
+      return is_blank(claim) && claim.initialization_nonce() == 0;
+    };
+    if (std::ranges::any_of(claims, lacks_nonce)) return Change::kNone;
   }
   id_ = select_id(claims, get_node_count());
   return id_ ? Change::kAdopted : Change::kNone;

@@ -344,10 +344,11 @@ std::optional<StoppedShard> Recovery::check_disks(const ShardCopy& copy) const {
   std::map<std::string, DiskReport> disks = {
       {context_.options.node_name, {shard.timeline, shard.handover, store_.get_disk_id()}}};
   for (const Transfer& transfer : copy.transfers) {
-    if (is_required(copy, transfer) && transfer.donor_timeline) {
-      disks[context_.placement.node_names[transfer.donor]] = {
-          *transfer.donor_timeline, transfer.donor_handover, transfer.donor_disk_id};
-    }
+    if (!transfer.is_complete || !transfer.donor_timeline) continue;
+    DiskReport& disk = disks[context_.placement.node_names[transfer.donor]] = {
+        *transfer.donor_timeline, transfer.donor_handover, transfer.donor_disk_id};
+    // Its content is not used, and it only vouches for added nodes.
+    if (!is_required(copy, transfer)) disk.timeline.clear_ids();
   }
   // Another replica has found the same boots on one timeline, and its rotation overtakes the reads.
   const uint64_t next_id = rotation_.compute_next_id(shard);

@@ -360,6 +360,7 @@ void RegisterStore::install_shard(Shard& shard, const ShardInstallation& install
   positions_.start_boot();
   revoke_recovery(shard);
   replace_content(shard, installation.content, make_timeline(installation.timeline_id));
+  shard.timeline.set_is_installed(true);
 }
 
 void RegisterStore::revoke_recovery(Shard& shard) {

@@ -260,7 +260,7 @@ class Replica {
   // Returns this disk's copy, which is empty if the node holds none or `index` is no shard's.
   ShardSnapshot export_shard(uint32_t index) const;
   // Replaces this disk's copy, and reports kInstalled when that is durable. The shard starts once
-  // all its replicas run, most have this timeline, and no intact one has another.
+  // all its replicas have this timeline.
   void install_shard(TimePoint now, const ShardInstallation& installation,
                      std::function<void(InstallResult)> handle_result);
 

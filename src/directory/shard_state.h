@@ -23,6 +23,7 @@ enum class StopReason : uint8_t {
   // All nodes run, and none has a directory id.
   kUninitialized,
   // Most disks of the shard's replicas, or of those before an unfinished step, are not intact.
+  // Or a restore has not reached all of them.
   kTooFewIntactDisks,
   kTimelinesDiffer,
 };

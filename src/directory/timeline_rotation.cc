@@ -50,6 +50,7 @@ void TimelineRotation::handle_change(NodeIndex sender, Shard& shard,
   if (change.is_exclusive()) {
     shard.timeline.clear_ids();
     shard.timeline.clear_is_derived();
+    shard.timeline.clear_is_installed();
   }
   add_timeline_id(shard.timeline, change.timeline_id());
   shard.rotation_phase =

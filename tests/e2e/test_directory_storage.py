@@ -4,7 +4,6 @@ import shutil
 import signal
 import time
 from pathlib import Path
-from typing import Optional
 
 import pytest
 
@@ -184,24 +183,27 @@ def test_node_with_a_full_disk_takes_one_step_and_refuses_the_second(
     cluster.start_all()
 
 
-def test_backup_from_before_a_rebuild_is_archived(own_cluster: Cluster, tmp_path: Path) -> None:
+def test_backup_from_before_a_rebuild_is_ignored(own_cluster: Cluster, tmp_path: Path) -> None:
     cluster = own_cluster
-
-    def rebuild_nodes(nodes: list[str], backup: Optional[Path] = None) -> None:
-        for node in nodes:
-            cluster.stop_node(node)
-            shutil.move(cluster.get_data_directory(node), tmp_path / f"{node}-{bool(backup)}")
-            if backup:
-                shutil.copytree(backup, cluster.get_data_directory(node))
-        cluster.start_all()
-
+    data_directory = cluster.get_data_directory(NODES[0])
     with listcast.Context(cluster.cluster_file) as context:
         join_call(cluster, context, "old")
-        rebuild_nodes(NODES)
+        for node in NODES:
+            cluster.stop_node(node)
+            shutil.move(cluster.get_data_directory(node), tmp_path / node)
+        cluster.start_all()
     with listcast.Context(cluster.cluster_file) as context:
         join_call(cluster, context, "new")
-        rebuild_nodes(NODES[:1], tmp_path / f"{NODES[0]}-False")
-        assert (cluster.get_data_directory(NODES[0]) / "foreign-1.sqlite").exists()
+        cluster.stop_node(NODES[0])
+        shutil.rmtree(data_directory)
+        shutil.copytree(tmp_path / NODES[0], data_directory)
+        cluster.start_node(NODES[0])
+        wait_until(lambda: "another directory" in cluster.run_command("status", exit_code=6).stdout)
+        assert cluster.fetch_json(NODES[0], "/v1/status")["recovered_shard_count"] == 0
+        assert read_identities(cluster, NODES[1]) == ["new"]
+        cluster.stop_node(NODES[0])
+        shutil.rmtree(data_directory)
+        cluster.start_all()
         assert read_identities(cluster, NODES[0]) == ["new"]
 
 

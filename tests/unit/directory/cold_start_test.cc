@@ -370,6 +370,18 @@ TEST_F(ColdStartTest, InterruptedRestoreMergesNothingAndCanBeRepeated) {
   EXPECT_EQ(sum_counter(&ReplicaCounters::rollback_count), 0);
 }
 
+TEST_F(ColdStartTest, RestoreStartsNoShardBeforeItHasReachedEveryReplica) {
+  start_cluster(3, 3, 1);
+  save_join("new");
+  const ShardInstallation installation{0, 1, 2, export_shard(0)};
+  for (size_t node = 0; node < nodes.size(); ++node) restore_disk(node, {});
+  for (const size_t node : {0, 1})
+    ASSERT_EQ(install_shard(node, installation), InstallResult::kInstalled);
+  check_stop(0, StopReason::kTooFewIntactDisks, {2});
+  ASSERT_EQ(install_shard(2, installation), InstallResult::kInstalled);
+  check_only_new_call_exists();
+}
+
 // The rebooted node cannot tell its disk from a backup that lacks changes of the dead node.
 TEST_F(ColdStartTest, KnownIssueRebootBesideADeadNodeBlocksTheShard) {
   start_cluster();

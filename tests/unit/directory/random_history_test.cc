@@ -26,6 +26,10 @@ class RandomHistoryTest : public RecoveryFixture, public ::testing::WithParamInt
 
   size_t draw_node() { return active_nodes[random.draw_below(active_nodes.size())]; }
 
+  std::optional<uint64_t> get_directory_id() const {
+    return get_status(active_nodes[0]).disk.directory_id;
+  }
+
   bool is_in_file(size_t node) const {
     return std::ranges::count(config->directories, nodes[node].name,
                               &cluster::DirectoryNode::name) > 0;
@@ -141,6 +145,7 @@ class RandomHistoryTest : public RecoveryFixture, public ::testing::WithParamInt
 
   void run_round() {
     file_copies.push_back({copy_disks(), calls, generation});
+    const std::optional<uint64_t> directory_id = get_directory_id();
     try_joins();
     const bool has_step = random() % 2 == 0;
     if (has_step) start_step();
@@ -167,7 +172,7 @@ class RandomHistoryTest : public RecoveryFixture, public ::testing::WithParamInt
       if (!is_in_file(node)) kill_node(node);
       return !is_in_file(node);
     });
-    if (has_step) file_copies.clear();
+    if (has_step || get_directory_id() != directory_id) file_copies.clear();
   }
 
   // The later copies then hold an abandoned history with higher ballots.

@@ -54,9 +54,11 @@ class RecoveryFixture : public PlacementFixture {
   // Installs `content` on the shard's replicas, until a majority of them votes.
   void restore_shard(uint32_t index, const ShardContent& content) {
     ShardInstallation installation{index, random(), random(), content};
-    for (const size_t node : list_replicas(index))
+    for (size_t node = 0; node < nodes.size(); ++node) {
+      if (!nodes[node].replica) continue;
       installation.directory_id =
           get_status(node).disk.directory_id.value_or(installation.directory_id);
+    }
     for (const size_t node : list_replicas(index)) {
       EXPECT_THAT(install_shard(node, installation),
                   ::testing::AnyOf(InstallResult::kInstalled, InstallResult::kHasMajority));

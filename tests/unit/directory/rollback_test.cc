@@ -50,7 +50,9 @@ class RollbackTest : public RecoveryFixture {
       run_for(1s);
     }
     kill_node(2);
-    save_join("bob");
+    TestClient& bob = start_join(make_token("bob", "call", 1h + clock_offset));
+    ASSERT_EQ(wait_for_result(bob, bob.join_id).outcome, Outcome::kSaved);
+    bob.port->is_stopped = true;
     kill_node(1);
     restore_disk(0, former_machine);
     start_node(2);
