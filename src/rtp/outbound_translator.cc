@@ -1,5 +1,7 @@
 #include "rtp/outbound_translator.h"
 
+#include <utility>
+
 namespace listcast::rtp {
 namespace {
 
@@ -17,6 +19,10 @@ std::optional<OutboundTranslator::Datagrams> OutboundTranslator::translate_packe
     if (parsed->payload.empty()) {
       rewriter_.shift_sequence(-1);
     } else {
+      // Video that resumes within a keyframe keeps its gap, which tells the decoder.
+      if (std::exchange(awaits_keyframe_, false) &&
+          codec_.classify_payload(parsed->payload) == FrameType::kKeyframe)
+        rewriter_.close_sequence_gap();
       datagrams.rtp = encode_packet(rewriter_.rewrite_packet(now, *parsed));
     }
   } else if (const std::optional<RtcpContent> content = parse_rtcp(packet.payload)) {
@@ -31,8 +37,8 @@ std::optional<OutboundTranslator::Datagrams> OutboundTranslator::translate_packe
 }
 
 bool OutboundTranslator::select_layer(TimePoint now, const PacketView& packet) {
-  // A decoder would apply these frames to the previous track's picture.
-  if (!track_id_ && has_keyframes_ && !packet.flags.is_keyframe) {
+  if (awaits_keyframe_ && !packet.flags.is_keyframe &&
+      (!track_id_ || packet.track_id == track_id_)) {
     waiting_track_id_ = packet.track_id;
     return false;
   }
@@ -57,13 +63,13 @@ bool OutboundTranslator::select_layer(TimePoint now, const PacketView& packet) {
 void OutboundTranslator::handle_gap(const Gap& gap) {
   // What follows was sent after the sender had stopped that layer.
   if (gap.reason != GapReason::kLost) repair_end_times_.erase(gap.track_id);
-  if (gap.track_id == track_id_ && gap.reason != GapReason::kLost) {
-    rewriter_.close_sequence_gap();
-  }
+  if (gap.track_id == track_id_ && gap.reason != GapReason::kLost)
+    awaits_keyframe_ = has_keyframes_;
 }
 
 void OutboundTranslator::end_track() {
   rewriter_.end_source();
+  awaits_keyframe_ = has_keyframes_;
   track_id_ = waiting_track_id_ = std::nullopt;
   repair_end_times_.clear();
 }

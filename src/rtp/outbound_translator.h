@@ -24,6 +24,7 @@ class OutboundTranslator {
 
   // Returns nothing if the payload is neither RTP nor RTCP.
   std::optional<Datagrams> translate_packet(TimePoint now, const PacketView& packet);
+  // Withheld video resumes at a keyframe, without a sequence gap. Anything else shows as loss.
   void handle_gap(const Gap& gap);
   // The stream continues with another track, whose video starts at a keyframe.
   void end_track();
@@ -35,7 +36,7 @@ class OutboundTranslator {
   std::optional<uint32_t> get_ssrc() const { return rewriter_.get_output_ssrc(); }
   // Also absent from end_track to the next packet.
   std::optional<uint8_t> get_track_id() const { return track_id_; }
-  // Returns the layer that waits for a keyframe while the current one is silent, if any.
+  // Returns the layer whose keyframe the player waits for, if any.
   std::optional<uint8_t> get_waiting_track_id() const { return waiting_track_id_; }
 
  private:
@@ -50,6 +51,9 @@ class OutboundTranslator {
   TimePoint arrival_time_;
   // A sender need not flag keyframes.
   bool has_keyframes_ = false;
+  // Video was withheld, or its track has changed, and a decoder would apply the next frames to the
+  // wrong picture.
+  bool awaits_keyframe_ = false;
   std::optional<uint8_t> waiting_track_id_;
   // Per layer that the player has left, until when its packets may precede that change.
   std::map<uint8_t, TimePoint> repair_end_times_;

@@ -137,6 +137,36 @@ TEST(Translator, ShowsLossButNotWithheldVideoToPlayer) {
   EXPECT_THAT(chain.list_values(&Packet::timestamp), ElementsAre(0, 12'000, 18'000));
 }
 
+TEST(Translator, WithheldVideoResumesAtAKeyframeOrShowsAGap) {
+  Chain chain("vp8");
+  const auto deliver_packet = [&](uint16_t sequence, bool is_keyframe, const Bytes& payload) {
+    chain.deliver_packet(
+        {.flags = {is_keyframe, true},
+         .payload = encode_packet({true, 96, sequence, sequence * 3000U, 1, {}, {}, payload})});
+  };
+  deliver_packet(0, true, {0x10, 0});
+  chain.outbound.handle_gap({.reason = GapReason::kSkipped});
+  deliver_packet(5, false, {0x10, 1});
+  EXPECT_EQ(chain.outbound.get_waiting_track_id(), 0);
+  deliver_packet(6, true, {0x10, 0});
+  EXPECT_EQ(chain.outbound.get_waiting_track_id(), std::nullopt);
+  chain.outbound.handle_gap({.reason = GapReason::kSkipped});
+  deliver_packet(9, true, {0, 0});  // Not the first packet of its keyframe
+  EXPECT_THAT(chain.list_values(&Packet::sequence), ElementsAre(0, 1, 4));
+  EXPECT_THAT(chain.list_values(&Packet::timestamp), ElementsAre(0, 18'000, 27'000));
+}
+
+// A sender skips audio while it has no path.
+TEST(Translator, ShowsSkippedAudioAsLoss) {
+  Chain chain("opus");
+  for (uint16_t sequence = 0; sequence < 4; ++sequence) {
+    chain.gap_reason.reset();
+    if (sequence == 1 || sequence == 2) chain.gap_reason = GapReason::kSkipped;
+    chain.send_frame(sequence, sequence * 960);
+  }
+  EXPECT_THAT(chain.list_values(&Packet::sequence), ElementsAre(0, 3));
+}
+
 TEST(Translator, SwitchesLayerAtKeyframe) {
   Chain chain("vp8");
   const auto deliver_frame = [&](uint8_t track_id, uint16_t sequence, bool is_keyframe) {
