@@ -31,6 +31,7 @@ void MediaReceiver::add_peer(TimePoint now, const Peer& peer) {
 void MediaReceiver::remove_peer(TimePoint now, const Peer& peer) {
   sample_flows(now, peer);
   tracks_[peer.slot].clear();
+  track_starts_[peer.slot].clear();
 }
 
 void MediaReceiver::handle_media(TimePoint now, MemberId sender, const wire::MediaRecord& record) {
@@ -175,8 +176,10 @@ void MediaReceiver::handle_record(TimePoint now, Peer& sender, const wire::Media
       header.media_class == wire::MediaClass::kVideo ? TrackKind::kVideo : TrackKind::kAudio;
   update_track(sender, to_integer(header.track), [&](TrackReceiver& track) {
     if (skips_earlier_packets_ && !track.has_started()) {
-      // The previous core may have delivered it without acknowledging it.
-      if (header.is_resent && now < introduction_times_[sender.slot] + kMaxRepairDuration) {
+      TrackStart& start = track_starts_[sender.slot]
+                              .try_emplace(header.track, introduction_times_[sender.slot])
+                              .first->second;
+      if (!start.admit_record(now, sender, header)) {
         ++statistics_.late_or_duplicate_packet_count;
         return;
       }

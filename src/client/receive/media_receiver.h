@@ -2,6 +2,7 @@
 
 #include "client/paths/router.h"
 #include "client/receive/track_receiver.h"
+#include "client/receive/track_start.h"
 
 namespace listcast::client {
 
@@ -79,6 +80,8 @@ class MediaReceiver {
   bool skips_earlier_packets_ = false;
   std::array<std::vector<TrackReceiver>, kMaxPeerCount> tracks_;  // By slot and track id
   std::array<TimePoint, kMaxPeerCount> introduction_times_;
+  // Only of a resumed member.
+  std::array<std::map<TrackId, TrackStart>, kMaxPeerCount> track_starts_;
   std::vector<EarlyRecord> early_records_;
   TimePoint next_deadline_ = kNever;
   LossReporter loss_reporter_;

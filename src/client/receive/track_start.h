@@ -1,0 +1,28 @@
+#pragma once
+
+#include "client/common/peer.h"
+#include "wire/records.h"
+
+namespace listcast::client {
+
+// Finds the first packet of a track for a member that has resumed on this host. The previous host
+// may have delivered a packet that arrives here late: as a repair, through a slower relay, or from
+// a stalled previous host of its sender. See journal/bug-repeated-audio-after-a-move.md.
+class TrackStart {
+ public:
+  // Bounds the silence that a distant sender's round trip adds to a move.
+  static constexpr Duration kMaxWait = 100ms;
+
+  // `introduction_time` is when this host learned of the sender.
+  explicit TrackStart(TimePoint introduction_time) : introduction_time_(introduction_time) {}
+
+  // Returns whether the track may start with this record. Otherwise it starts with a later one.
+  bool admit_record(TimePoint now, const Peer& sender, const wire::MediaHeader& header);
+
+ private:
+  TimePoint introduction_time_;
+  TimePoint wait_end_time_ = kNever;
+  uint64_t min_sequence_ = 0;
+};
+
+}  // namespace listcast::client
