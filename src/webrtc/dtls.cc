@@ -15,6 +15,9 @@ constexpr int kMaxDatagramSize = 1200;
 constexpr int64_t kSecondsPerDay = 86400;
 // In the order of preference.
 constexpr const char* kSrtpProfiles = "SRTP_AEAD_AES_128_GCM:SRTP_AES128_CM_SHA1_80";
+// In the order of preference, which overrides the client's. RFC 8827 requires P-256, and OpenSSL 3.0
+// takes over ten times as long for the last two.
+constexpr const char* kKeyExchangeGroups = "P-256:X25519:P-384:P-521";
 // OpenSSL's default of a second would be most of the time to the first picture.
 constexpr unsigned kInitialTimeoutUs = 200'000;
 constexpr unsigned kMaxTimeoutUs = 3'000'000;
@@ -97,14 +100,19 @@ DtlsContext::DtlsContext() : context_(SSL_CTX_new(DTLS_method()), SSL_CTX_free) 
   check_result(X509_sign(certificate, key.get(), EVP_sha256()) > 0 &&
                    SSL_CTX_use_certificate(context, certificate) == 1 &&
                    SSL_CTX_use_PrivateKey(context, key.get()) == 1 &&
+                   SSL_CTX_set1_groups_list(context, kKeyExchangeGroups) == 1 &&
                    SSL_CTX_set_tlsext_use_srtp(context, kSrtpProfiles) == 0,
                "creating the DTLS certificate");
   SSL_CTX_set_min_proto_version(context, DTLS1_2_VERSION);
-  SSL_CTX_set_options(context, SSL_OP_NO_QUERY_MTU | SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);
+  SSL_CTX_set_options(context, SSL_OP_NO_QUERY_MTU | SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION |
+                                   SSL_OP_CIPHER_SERVER_PREFERENCE);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
-  // The offer's fingerprint authenticates the certificate, after the handshake.
-  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT,
-                     [](int, X509_STORE_CTX*) { return 1; });
+  // Neither certificate has a chain. The offer's fingerprint authenticates the peer's, after the
+  // handshake.
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_cert_verify_callback(
+      context, [](X509_STORE_CTX*, void*) { return 1; }, nullptr);
   fingerprint_ = compute_fingerprint(certificate);
 }
 

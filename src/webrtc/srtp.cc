@@ -12,12 +12,13 @@ static_assert(kMaxSrtpTrailerSize >= SRTP_MAX_TRAILER_LEN + 4);
 
 constexpr size_t kReplayWindowSize = 1024;
 
+void check_status(srtp_err_status_t status) {
+  if (status == srtp_err_status_ok) return;
+  throw std::runtime_error("libsrtp2 failed with status " + std::to_string(status));
+}
+
 std::shared_ptr<srtp_ctx_t> create_context(SrtpProfile profile, SrtpKey key,
                                            srtp_ssrc_type_t direction) {
-  static const srtp_err_status_t kInitializationStatus = [] {
-    const srtp_err_status_t status = srtp_init();
-    return status != srtp_err_status_ok ? status : replace_gcm_cipher();
-  }();
   srtp_policy_t policy{.ssrc = {direction}, .key = key.data(), .window_size = kReplayWindowSize};
   const auto set_policy = profile == SrtpProfile::kAesGcm
                               ? srtp_crypto_policy_set_aes_gcm_128_16_auth
@@ -25,21 +26,28 @@ std::shared_ptr<srtp_ctx_t> create_context(SrtpProfile profile, SrtpKey key,
   set_policy(&policy.rtp);
   set_policy(&policy.rtcp);
   srtp_t context = nullptr;
-  const srtp_err_status_t status = kInitializationStatus != srtp_err_status_ok
-                                       ? kInitializationStatus
-                                       : srtp_create(&context, &policy);
-  if (status != srtp_err_status_ok) {
-    throw std::runtime_error("libsrtp2 failed with status " + std::to_string(status));
-  }
+  check_status(srtp_create(&context, &policy));
   return {context, srtp_dealloc};
 }
 
 }  // namespace
 
+void initialize_srtp() {
+  // Debian's libsrtp2 derives keys with NSS, which loads its modules again for each session unless
+  // one of its ciphers stays allocated.
+  static const std::shared_ptr<srtp_ctx_t> kResidentContext = [] {
+    check_status(srtp_init());
+    check_status(replace_gcm_cipher());
+    return create_context(SrtpProfile::kAesCounterSha1, {}, ssrc_any_inbound);
+  }();
+}
+
 SrtpSession::SrtpSession(const SrtpKeys& keys)
-    : inbound_(create_context(keys.profile, keys.inbound, ssrc_any_inbound)),
-      outbound_(create_context(keys.profile, keys.outbound, ssrc_any_outbound)),
-      tag_size_(keys.profile == SrtpProfile::kAesGcm ? 16 : 10) {}
+    : tag_size_(keys.profile == SrtpProfile::kAesGcm ? 16 : 10) {
+  initialize_srtp();
+  inbound_ = create_context(keys.profile, keys.inbound, ssrc_any_inbound);
+  outbound_ = create_context(keys.profile, keys.outbound, ssrc_any_outbound);
+}
 
 size_t SrtpSession::protect_packet(uint8_t* packet, size_t size) {
   const auto protect = is_rtcp({packet, size}) ? srtp_protect_rtcp : srtp_protect;

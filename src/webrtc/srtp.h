@@ -36,6 +36,9 @@ inline bool is_rtcp(ByteView datagram) {
   return datagram.size() >= 2 && datagram[1] >= 192 && datagram[1] < 224;
 }
 
+// Loads and tests the ciphers, which otherwise delays the first session. Idempotent.
+void initialize_srtp();
+
 // Encrypts and decrypts the RTP and RTCP packets of one connection, in place.
 class SrtpSession {
  public:
