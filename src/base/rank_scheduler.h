@@ -27,6 +27,7 @@ class RankScheduler {
  public:
   using Rank = uint32_t;
 
+  static constexpr Rank kNoCutoff = std::numeric_limits<Rank>::max();
   // Outlasts simultaneous keyframes of all senders. Shedding those would only cause more of them.
   static constexpr Duration kDeadline = 200ms;
   // No packet waits longer, even if the server has stopped.
@@ -34,8 +35,9 @@ class RankScheduler {
 
   // `capacity` limits the sum of the waiting items' sizes. Without `tolerates_bursts`, lower ranks
   // always go first. The first cutoff is then exact, and otherwise about half of what fits.
-  RankScheduler(size_t capacity, bool tolerates_bursts)
-      : capacity_(capacity), tolerates_bursts_(tolerates_bursts) {}
+  // `deadline` replaces kDeadline, and scales kMaxWait.
+  RankScheduler(size_t capacity, bool tolerates_bursts, Duration deadline = kDeadline)
+      : capacity_(capacity), tolerates_bursts_(tolerates_bursts), deadline_(deadline) {}
 
   bool is_empty() const { return entries_.empty(); }
   bool is_shedding() const { return cutoff_ != kNoCutoff; }
@@ -72,7 +74,7 @@ class RankScheduler {
   void update_cutoff(TimePoint now, bool has_room, const auto& shed) {
     note_pause(now);
     while (now >= get_next_deadline()) {
-      if (now >= entries_.front().push_time + kMaxWait) {
+      if (now >= entries_.front().push_time + get_max_wait()) {
         is_congested_ = true;
         shed(remove_entry(find_oldest()));
       } else if (!std::exchange(is_congested_, true)) {
@@ -88,13 +90,20 @@ class RankScheduler {
     }
   }
 
+  // For an owner that stops shed streams at their sources, and so has to know what they would cost.
+  Rank get_cutoff() const { return cutoff_; }
+  void set_cutoff(TimePoint now, Rank rank, const auto& shed) {
+    if (rank < cutoff_) lower_cutoff(now, rank, shed);
+    cutoff_ = rank;
+  }
+
   // The cutoff was set by a backlog, and says nothing about the load. Its next rise admits all.
   void distrust_cutoff() { raise_step_ = kMaxRaiseStep; }
 
   TimePoint get_next_deadline() const {
     if (is_empty()) return kNever;
     const TimePoint push_time = entries_.front().push_time;
-    return std::min(std::max(push_time, deadline_start_) + kDeadline, push_time + kMaxWait);
+    return std::min(std::max(push_time, deadline_start_) + deadline_, push_time + get_max_wait());
   }
 
   // Removes and returns the items that satisfy `is_taken`, lowest rank first.
@@ -118,7 +127,6 @@ class RankScheduler {
   using RankIndex = std::multimap<Rank, typename std::list<Entry>::iterator>;
   using Position = typename RankIndex::iterator;
 
-  static constexpr Rank kNoCutoff = std::numeric_limits<Rank>::max();
   static constexpr Duration kMaxDelayWithRoom = kDeadline / 4;
   // Spans three video frames, so that every shed stream shows up in each interval.
   static constexpr Duration kRaiseInterval = 100ms;
@@ -126,6 +134,7 @@ class RankScheduler {
   static constexpr Duration kRaiseDelayAfterMiss = 500ms;
   static constexpr Rank kMaxRaiseStep = 1 << 16;
 
+  Duration get_max_wait() const { return deadline_ * (kMaxWait / 1ms) / (kDeadline / 1ms); }
   Position find_oldest() { return ranks_.lower_bound(entries_.front().rank); }
 
   Item remove_entry(Position position) {
@@ -138,7 +147,7 @@ class RankScheduler {
 
   // A wait during which nothing was served says nothing about ranks.
   void note_pause(TimePoint now) {
-    if (now > service_time_ + kDeadline / 2) deadline_start_ = now;
+    if (now > service_time_ + deadline_ / 2) deadline_start_ = now;
   }
 
   void lower_cutoff(TimePoint now, Rank rank, const auto& shed) {
@@ -167,6 +176,7 @@ class RankScheduler {
 
   size_t capacity_;
   bool tolerates_bursts_;
+  Duration deadline_;
   size_t size_ = 0;
   // Oldest first.
   std::list<Entry> entries_;

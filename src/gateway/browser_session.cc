@@ -37,6 +37,8 @@ constexpr size_t kMaxUnauthorizedBytes = 2 * http::kMaxWebSocketMessageBytes;
 constexpr size_t kMaxBacklogBytes = http::kMaxWebSocketQueueBytes / 16;
 // A resumed client learns of its removal within this time, and must not renew its record before.
 constexpr Duration kMembershipCheckDuration = 3s;
+// A page awaits each answer before its next offer.
+constexpr size_t kMaxPendingNegotiationCount = 8;
 constexpr double kMessagesPerSecond = 100;
 constexpr double kMaxMessageBurst = 200;
 
@@ -65,8 +67,11 @@ SessionContext::SessionContext(io::EventLoop& event_loop,
     : loop(event_loop),
       config(std::move(initial_config)),
       connections(max_connection_count),
+      handshakes(std::bind_front(&io::EventLoop::post, &loop)),
       ice(loop, config->node.media_address.get_listen_address(),
-          config->node.media_address.advertised, counters) {}
+          config->node.media_address.advertised, counters) {
+  webrtc::initialize_srtp();
+}
 
 BrowserSession::Client::Client(BrowserSession& session, const std::string& token,
                                uint64_t join_order)
@@ -82,7 +87,8 @@ BrowserSession::Client::Client(BrowserSession& session, const std::string& token
             .gateway_credential = telemetry::make_gateway_credential(
                 session.context_.config->keys.gateway.front(), session.context_.config->node.name)},
            socket, session.context_.random),
-      member(core, token, session.connection_, session.local_tracks_, session) {
+      member(core, token, session.connection_, session.local_tracks_, session.context_.video,
+             session) {
   loop.add_reader(socket.get_descriptor(), [&session] { session.read_client_socket(); });
 }
 
@@ -94,10 +100,10 @@ BrowserSession::BrowserSession(SessionContext& context, std::shared_ptr<http::We
       challenge_time_(open_time),
       max_join_delay_(kInitialMaxJoinDelay),
       message_budget_(kMessagesPerSecond, kMaxMessageBurst),
+      dtls_(context.dtls, strand_, std::bind_front(&BrowserSession::handle_dtls_result, this)),
       ice_(context.ice, context.random,
            std::bind_front(&BrowserSession::handle_browser_datagram, this)),
       connection_(
-          context.dtls,
           {context.config->node.media_address.advertised, ice_.get_username_fragment(),
            ice_.get_password(), context.dtls.get_fingerprint()},
           [this](ByteView batch, size_t datagram_size) {
@@ -113,17 +119,13 @@ BrowserSession::~BrowserSession() {
 
 void BrowserSession::run_guarded(const auto& function) {
   next_deadline_ = {};
-  const TimePoint start_time = io::read_clock();
   try {
     function();
-  } catch (const webrtc::DtlsError& error) {
-    send_error({"dtls_failed", error.what()}, "", true);
   } catch (const std::exception& error) {
     spdlog::error("a browser session has failed: {}", error.what());
     send_error({"internal_error", "the gateway has failed to serve this connection"}, "", true);
     client_.reset();
   }
-  context_.load.add_busy_time(io::read_clock() - start_time);
 }
 
 void BrowserSession::handle_message(std::string_view text) {
@@ -159,8 +161,6 @@ void BrowserSession::dispatch_message(TimePoint now, std::string_view text) {
   } catch (const SignalingError& error) {
     send_error(error, type,
                state_ <= State::kProbing || (state_ == State::kStandby && type != "offer"));
-  } catch (const webrtc::SdpError& error) {
-    send_error({"invalid_sdp", error.what()}, type, false);
   }
 }
 
@@ -179,6 +179,7 @@ void BrowserSession::handle_request(TimePoint now, const JoinRequest& request) {
   create_joining_client(request);
   // Sessions run in the order of their arrival, so handle_timeout starts the oldest join first.
   state_ = State::kQueued;
+  admission_deadline_ = now + Admission::kMaxJoinWait;
   if (request.has_page_id()) check_join_delay(now);
 }
 
@@ -235,22 +236,46 @@ void BrowserSession::poll_probe(TimePoint now) {
 
 void BrowserSession::start_join(TimePoint now) {
   client::ClientCore& core = client_->core;
+  const ConnectionTable::Key key{core.get_call_name(), core.get_identity()};
   try {
+    if (const auto refusal = check_load(key, RequestClass::kJoin)) {
+      if (refusal->is_transient && now < admission_deadline_) return;
+      throw SignalingError("gateway_full", refusal->reason);
+    }
     // Only the directory can verify the token, so the connection is admitted after the join.
-    if (!context_.connections.try_reserve_entry(*this, {core.get_call_name(), core.get_identity()}))
-      return;
+    if (!context_.connections.try_reserve_entry(*this, key)) return;
   } catch (const SignalingError& error) {
     return send_error(error, "join", true);
   }
   core.join(now);
   state_ = State::kJoining;
+  reservation_.start(now);
+  context_.admission.add_member();
+}
+
+std::optional<Admission::Refusal> BrowserSession::check_load(const ConnectionTable::Key& key,
+                                                             RequestClass request_class) const {
+  if (context_.connections.has_member(key)) return std::nullopt;
+  return context_.admission.check_request(request_class,
+                                          context_.handshakes.count_waiting_jobs(request_class));
+}
+
+void BrowserSession::add_to_admission_state(TimePoint now, Admission::State& state) const {
+  state.standby_count += is_standby();
+  if (!client_ || (state_ != State::kJoining && state_ != State::kActive)) return;
+  ++state.member_count;
+  state.reservation += reservation_.get_utilization(now, client_->core.get_roster().members.size(),
+                                                    connection_.receives_video());
 }
 
 void BrowserSession::handle_request(TimePoint /*now*/, const StandbyRequest& request) {
   require_state({State::kNew, State::kStandby});
-  record_expiry_ = admit_record(request.record, /*is_standby=*/true, /*is_leave=*/false).expiry;
-  if (std::exchange(state_, State::kStandby) == State::kNew)
-    send_message({{"type", "standby_ready"}});
+  const RequestClass request_class =
+      request.is_urgent ? RequestClass::kResumption : RequestClass::kStandby;
+  record_expiry_ = admit_record(request.record, /*is_standby=*/true, request_class).expiry;
+  if (std::exchange(state_, State::kStandby) == State::kStandby) return;
+  context_.admission.add_standby();
+  send_message({{"type", "standby_ready"}});
 }
 
 void BrowserSession::handle_request(TimePoint now, const ResumeRequest& request) {
@@ -260,7 +285,9 @@ void BrowserSession::handle_request(TimePoint now, const ResumeRequest& request)
 void BrowserSession::resume_membership(TimePoint now, const ResumeRequest& request, bool is_leave) {
   require_state({State::kNew, State::kStandby});
   try {
-    const auto [expiry, incarnation, state] = admit_record(request.record, false, is_leave);
+    const auto [expiry, incarnation, state] =
+        admit_record(request.record, /*is_standby=*/false,
+                     is_leave ? std::nullopt : std::optional(RequestClass::kResumption));
     record_expiry_ = expiry;
     client_ = std::make_unique<Client>(*this, client::read_resumption_token(state));
     client_->core.resume(now, state, request.attempt);
@@ -271,24 +298,74 @@ void BrowserSession::resume_membership(TimePoint now, const ResumeRequest& reque
   has_record_ = true;
   client_->member.postpone_record(now + kMembershipCheckDuration);
   ++context_.resumption_count;
+  reservation_.start(now);
+  if (connection_.is_connected()) reservation_.note_connection(now);
   local_tracks_.update_tracks(now, client_->core);
 }
 
-void BrowserSession::handle_request(TimePoint now, const OfferRequest& request) {
+void BrowserSession::handle_request(TimePoint /*now*/, const OfferMessage& message) {
+  post_negotiation_job([this, message]() -> HandshakeWorker::Task {
+    try {
+      return [this, request = parse_offer_message(message)] { apply_offer(request); };
+    } catch (const std::exception&) {
+      return [error = std::current_exception()] { std::rethrow_exception(error); };
+    }
+  });
+}
+
+void BrowserSession::post_negotiation_job(HandshakeWorker::Job job) {
   require_state({State::kStandby, State::kActive});
+  if (pending_negotiation_count_ == kMaxPendingNegotiationCount) {
+    return send_error({"rate_limited",
+                       fmt::format("the limit is {} unanswered offers and answer_applied messages",
+                                   kMaxPendingNegotiationCount)},
+                      "", true);
+  }
+  ++pending_negotiation_count_;
+  strand_.post_job([this, job = std::move(job)] {
+    return [this, finish_job = job()] {
+      --pending_negotiation_count_;
+      if (state_ != State::kStandby && state_ != State::kActive) return;
+      run_guarded([&] {
+        try {
+          finish_job();
+        } catch (const SignalingError& error) {
+          send_error(error, "offer", false);
+        } catch (const webrtc::SdpError& error) {
+          send_error({"invalid_sdp", error.what()}, "offer", false);
+        }
+      });
+    };
+  });
+}
+
+void BrowserSession::apply_offer(const OfferRequest& request) {
   LocalTracks::check_publications(request.publications);
   std::set<std::string> published_mids;
   for (const auto& [mid, publication] : request.publications) published_mids.insert(mid);
   const std::string answer = connection_.apply_offer(request.offer, published_mids,
                                                      request.subscriptions, request.options);
   local_tracks_.set_publications(request.publications);
-  if (client_) local_tracks_.update_tracks(now, client_->core);
+  if (client_) local_tracks_.update_tracks(io::read_clock(), client_->core);
   send_message({{"type", "answer"}, {"sdp", answer}});
 }
 
 void BrowserSession::handle_request(TimePoint /*now*/, const AnswerAppliedRequest& /*request*/) {
   require_state({State::kStandby, State::kActive});
-  connection_.confirm_answer();
+  if (pending_negotiation_count_ == 0) return connection_.confirm_answer();
+  post_negotiation_job([this] { return [this] { connection_.confirm_answer(); }; });
+}
+
+void BrowserSession::handle_dtls_result(const DtlsServer::Result& result) {
+  if (state_ == State::kClosed) return;
+  run_guarded([&] {
+    for (const Bytes& datagram : result.datagrams) ice_.send_batch(datagram, datagram.size());
+    if (result.error) return send_error({"dtls_failed", *result.error}, "", true);
+    if (!result.keys) return;
+    connection_.set_keys(*result.keys);
+    reservation_.note_connection(io::read_clock());
+    if (state_ == State::kActive) strand_.set_request_class(RequestClass::kResumption);
+  });
 }
 
 void BrowserSession::handle_request(TimePoint now, const StateRequest& request) {
@@ -322,13 +399,22 @@ ResumptionRecord BrowserSession::read_record(const std::string& text, WallTime m
 }
 
 ResumptionRecord BrowserSession::admit_record(const std::string& text, bool is_standby,
-                                              bool is_leave) {
+                                              std::optional<RequestClass> request_class) {
+  const bool is_leave = !request_class;
   // A record of any age can end its membership.
   ResumptionRecord record = read_record(text, is_leave ? WallTime::min() : io::read_wall_clock());
   record.incarnation.call_id = client::read_resumption_call_id(record.state);
-  context_.connections.admit_connection(
-      *this, read_connection_key(client::read_resumption_token(record.state), is_standby),
-      record.incarnation, is_leave);
+  const ConnectionTable::Key key =
+      read_connection_key(client::read_resumption_token(record.state), is_standby);
+  if (!is_leave) {
+    // A standby always has room to become active.
+    const auto refusal = state_ == State::kNew ? check_load(key, *request_class) : std::nullopt;
+    if (refusal) throw SignalingError("gateway_full", refusal->reason);
+    // A member's standby at its own gateway replaces a failed route.
+    strand_.set_request_class(context_.connections.has_member(key) ? RequestClass::kResumption
+                                                                   : *request_class);
+  }
+  context_.connections.admit_connection(*this, key, record.incarnation, is_leave);
   websocket_->mark_authorized();
   return record;
 }
@@ -411,13 +497,22 @@ void BrowserSession::send_error(const SignalingError& error, std::string_view re
                                 bool is_fatal) {
   if (state_ == State::kClosed) return;
   const bool ends_join = is_fatal && state_ == State::kJoining;
-  // The browser's next attempt should be in another site.
-  if (ends_join) send_gateways();
+  // The browser's next attempt should be in another site, or at a gateway that it does not know
+  // yet.
+  const bool is_full = error.get_code() == "gateway_full";
+  if (ends_join || (is_full && state_ == State::kQueued)) send_gateways();
   const bool is_join_open = ends_join && client_->core.get_state() == MembershipState::kJoining;
   const std::string_view code = is_join_open ? "outcome_unknown" : error.get_code();
   ++context_.error_counts[code];
-  send_message(describe_error({code, error.what()}, request_type, is_fatal));
+  nlohmann::json message = describe_error({code, error.what()}, request_type, is_fatal);
+  if (is_full) message["retry_after_ms"] = Admission::draw_retry_delay(context_.random) / 1ms;
+  send_message(message);
   if (is_fatal) close_session();
+}
+
+void BrowserSession::send_drain_notice() {
+  has_drain_notice_ = true;
+  send_error({"draining", "the gateway is about to stop"}, "", !is_member());
 }
 
 void BrowserSession::close_session() {
@@ -442,6 +537,10 @@ void BrowserSession::apply_config() {
 bool BrowserSession::handle_browser_datagram(TimePoint arrival_time, ByteView datagram) {
   bool is_authentic = false;
   if (state_ == State::kClosed) return false;
+  if (webrtc::is_dtls(datagram)) {
+    dtls_.handle_datagram(datagram, connection_.get_remote_fingerprint());
+    return false;
+  }
   run_guarded([&] {
     is_authentic = connection_.handle_datagram(io::read_clock(), arrival_time, datagram);
   });
@@ -453,14 +552,12 @@ void BrowserSession::read_client_socket() {
     const auto batches = client_->socket.receive_batch();
     const TimePoint now = io::read_clock();
     for (const ReceivedBatch& batch : batches) {
-      context_.load.add_read_delay(batch.read_delay);
-      connection_.get_downlink().set_shedding(context_.load.should_drop_video(batch.read_delay));
+      context_.video.note_read_delay(batch.read_delay);
       context_.max_read_delay = std::max(context_.max_read_delay, batch.read_delay);
       split_datagram_batch(batch.bytes, batch.datagram_size, [&](MutableBytes datagram) {
         client_->member.handle_datagram(now, batch.source, datagram, batch.read_delay);
       });
     }
-    connection_.get_downlink().set_shedding(false);
     if (batches.size() < io::UdpSocket::kReceiveBatchSize) return;
     const uint32_t count = client_->socket.read_receive_buffer().overflow_count;
     context_.counters.socket_overflow_count +=
@@ -491,8 +588,6 @@ void BrowserSession::handle_timeout(TimePoint now) {
     if (state_ == State::kQueued) start_join(now);
     if (state_ == State::kProbing) poll_probe(now);
     dispatch_deferred_messages(now);
-    context_.load.add_demand(connection_.get_downlink().get_demand());
-    connection_.get_downlink().set_load_limit(context_.load.get_member_limit(load_rank_));
     if (client_) {
       client_->member.set_disconnected(state_ != State::kActive ||
                                        now - std::max(message_time_, ice_.get_receive_time()) >=
@@ -504,6 +599,7 @@ void BrowserSession::handle_timeout(TimePoint now) {
       next_deadline_ = kNever;
     } else {
       send_heartbeats(now);
+      if (!connection_.is_connected()) dtls_.handle_timeout(now);
       connection_.handle_timeout(now);
       if (std::exchange(has_sent_datagram_, false)) keepalive_time_ = now + kHeartbeatInterval;
       next_deadline_ = std::min(

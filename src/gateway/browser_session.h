@@ -1,12 +1,13 @@
 #pragma once
 
+#include "gateway/admission.h"
 #include "gateway/call_member.h"
 #include "gateway/cluster_probe.h"
 #include "gateway/connection_table.h"
+#include "gateway/dtls_server.h"
 #include "gateway/gateway_config.h"
 #include "gateway/gateway_telemetry.h"
 #include "gateway/ice_server.h"
-#include "gateway/load_controller.h"
 #include "http/websocket.h"
 
 namespace listcast::gateway {
@@ -25,12 +26,14 @@ struct SessionContext {
   // The closed sessions that undo a join for longer than a moment.
   std::set<const BrowserSession*> cancelling_sessions;
   webrtc::Counters counters;
-  LoadController load;
+  Admission admission;
+  VideoScheduler video;
   // The longest wait of a datagram in a socket, since the last telemetry sample.
   Duration max_read_delay{};
   uint64_t resumption_count = 0;
   std::map<std::string_view, uint64_t> error_counts;  // By code
   const webrtc::DtlsContext dtls;
+  HandshakeWorker handshakes;
   IceServer ice;
 };
 
@@ -49,6 +52,12 @@ class BrowserSession final : webrtc::PeerConnection::Handler,
   void send_error(const SignalingError& error, std::string_view request_type,
                   bool is_fatal) override;
   void apply_config();
+  // Asks a member to move, and closes any other connection.
+  void send_drain_notice();
+  // Whether send_drain_notice has yet to be called on this open connection.
+  bool needs_drain_notice() const { return !has_drain_notice_ && state_ != State::kClosed; }
+  // Adds this session to the counts and the reservations of `state`.
+  void add_to_admission_state(TimePoint now, Admission::State& state) const;
 
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const { return next_deadline_; }
@@ -62,7 +71,7 @@ class BrowserSession final : webrtc::PeerConnection::Handler,
   bool is_finished() const { return state_ == State::kClosed && !client_; }
 
  private:
-  // A join waits for the browser in kUnconfirmed, for room in the connection table in kQueued, and
+  // A join waits for the browser in kUnconfirmed, for admission in kQueued, and
   // for the directory in kJoining.
   enum class State : uint8_t {
     kNew,
@@ -93,6 +102,10 @@ class BrowserSession final : webrtc::PeerConnection::Handler,
   void check_join_delay(TimePoint now);
   void start_join(TimePoint now);
   void poll_probe(TimePoint now);
+  // Runs `job` on the worker, after the earlier offers. It returns what answers the offer.
+  void post_negotiation_job(HandshakeWorker::Job job);
+  void apply_offer(const OfferRequest& request);
+  void handle_dtls_result(const DtlsServer::Result& result);
   void resume_membership(TimePoint now, const ResumeRequest& request, bool is_leave);
   void handle_request(TimePoint now, const JoinRequest& request);
   void handle_request(TimePoint now, const JoinConfirmationRequest& request);
@@ -100,7 +113,7 @@ class BrowserSession final : webrtc::PeerConnection::Handler,
   void handle_request(TimePoint now, const ProbeRequest& request);
   void handle_request(TimePoint now, const StandbyRequest& request);
   void handle_request(TimePoint now, const ResumeRequest& request);
-  void handle_request(TimePoint now, const OfferRequest& request);
+  void handle_request(TimePoint now, const OfferMessage& message);
   void handle_request(TimePoint now, const AnswerAppliedRequest& request);
   void handle_request(TimePoint now, const StateRequest& request);
   void handle_request(TimePoint /*now*/, const HeartbeatRequest& /*request*/) {}
@@ -112,6 +125,7 @@ class BrowserSession final : webrtc::PeerConnection::Handler,
   void handle_layer_change(TimePoint now) override;
   void send_message(const nlohmann::json& message) override;
   bool is_backlogged() const override;
+  void handle_video_output() override { next_deadline_ = {}; }
   void handle_joined() override;
   void handle_left() override;
   void handle_state(const std::string& state) override;
@@ -120,7 +134,11 @@ class BrowserSession final : webrtc::PeerConnection::Handler,
   // All throw SignalingError.
   void require_state(std::initializer_list<State> states) const;
   ResumptionRecord read_record(const std::string& text, WallTime min_expiry) const;
-  ResumptionRecord admit_record(const std::string& text, bool is_standby, bool is_leave);
+  // Checks the load for a new connection of `request_class`, which is absent for a leave.
+  ResumptionRecord admit_record(const std::string& text, bool is_standby,
+                                std::optional<RequestClass> request_class);
+  std::optional<Admission::Refusal> check_load(const ConnectionTable::Key& key,
+                                               RequestClass request_class) const;
 
   // Makes handle_timeout follow `function`, whose failure ends only this session.
   void run_guarded(const auto& function);
@@ -156,7 +174,14 @@ class BrowserSession final : webrtc::PeerConnection::Handler,
   size_t unauthorized_bytes_ = 0;
   // What has followed a join, unread until the directory has accepted its token.
   std::vector<std::string> deferred_messages_;
-  const uint32_t load_rank_ = context_.random();
+  // Until then, a join waits while its refusal is transient.
+  TimePoint admission_deadline_;
+  LoadReservation reservation_;
+  bool has_drain_notice_ = false;
+  // The offers and confirmations that the worker has yet to return.
+  size_t pending_negotiation_count_ = 0;
+  HandshakeWorker::Strand strand_{context_.handshakes};
+  DtlsServer dtls_;
   IceServer::Session ice_;
   webrtc::PeerConnection connection_;
   LocalTracks local_tracks_{connection_};

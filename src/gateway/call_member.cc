@@ -30,8 +30,9 @@ void CallMember::handle_datagram(TimePoint now, const SocketAddress& source, Mut
 bool CallMember::send_media(TimePoint now, uint8_t track_id, ByteView payload, PacketFlags flags) {
   const bool is_accepted = core_.send(now, track_id, payload, flags).error == ErrorCode::kOk;
   if (is_accepted) speaker_detector_.add_packet(now, member_id_, payload);
-  // At a low rate, one unsent frame would count as a backlog when the next one begins.
-  if (flags.is_end_of_frame) core_.flush(now);
+  // At a low rate, one unsent frame would count as a backlog when the next one begins. Audio
+  // leaves with handle_timeout, so a long round sends each browser's packets as one datagram.
+  if (flags.is_end_of_frame && local_tracks_.is_video(track_id)) core_.flush(now);
   return is_accepted;
 }
 
@@ -75,12 +76,19 @@ void CallMember::converge_source_filter() {
 }
 
 void CallMember::converge_video_preferences() {
-  if (!desired_state_) return;
+  layer_count_ = video_.get_layer_count();
   std::map<std::string, VideoPreference> preferences;
   for (const MemberInfo& member : core_.get_roster().members) {
-    const auto entry = desired_state_->members.find(member.member_id);
-    if (entry != desired_state_->members.end())
-      preferences[member.identity] = entry->second.video_preference;
+    if (member.member_id == member_id_) continue;
+    VideoPreference& preference = preferences[member.identity];
+    if (desired_state_ && desired_state_->members.contains(member.member_id))
+      preference = desired_state_->members.at(member.member_id).video_preference;
+    // Video that its sender stops saves its reception too.
+    if (layer_count_ == 0) {
+      preference.is_enabled = false;
+    } else if (layer_count_ < VideoScheduler::kLayerCount) {
+      preference.max_layer = std::min<size_t>(preference.max_layer, layer_count_ - 1);
+    }
   }
   for (const auto& [identity, preference] : video_preferences_) {
     if (!preferences.contains(identity)) core_.set_video_preference(now_, identity, {});
@@ -95,6 +103,7 @@ void CallMember::converge_video_preferences() {
 void CallMember::handle_timeout(TimePoint now) {
   now_ = now;
   if (core_.get_state() == MembershipState::kJoined) exchange_browser_data();
+  if (layer_count_ != video_.get_layer_count()) converge_video_preferences();
   if (now >= core_.get_next_deadline()) core_.handle_timeout(now);
   client::dispatch_events(core_, *this);
   const auto can_report = [&] {
@@ -347,13 +356,30 @@ void CallMember::on_packet(const PacketView& packet) {
   const RemoteTracks::Track* track = remote_tracks_.find_track(packet.sender_id, packet.track_id);
   if (track == nullptr) return;
   quality_meter_.count_packet(packet, track->source.track_id);
-  if (packet.kind == TrackKind::kAudio)
-    speaker_detector_.add_packet(now_, packet.sender_id, packet.payload);
+  if (packet.kind == TrackKind::kVideo)
+    return video_.push_packet(now_, track->info.config.layer, packet);
+  speaker_detector_.add_packet(now_, packet.sender_id, packet.payload);
   connection_.send_packet(now_, track->source, packet, *track->codec);
+}
+
+void CallMember::deliver_video(TimePoint now, const PacketView& packet, bool is_shed) {
+  const RemoteTracks::Track* track = remote_tracks_.find_track(packet.sender_id, packet.track_id);
+  if (track == nullptr || core_.get_state() != MembershipState::kJoined) return;
+  connection_.get_downlink().set_shedding(is_shed);
+  connection_.send_packet(now, track->source, packet, *track->codec);
+  connection_.get_downlink().set_shedding(false);
+  handler_.handle_video_output();
 }
 
 void CallMember::on_gap(const Gap& gap) {
   if (gap.reason == GapReason::kLost) quality_meter_.count_loss(gap.sender_id, gap.count);
+  const RemoteTracks::Track* track = remote_tracks_.find_track(gap.sender_id, gap.track_id);
+  if (track != nullptr && track->codec->kind == TrackKind::kVideo)
+    return video_.push_gap(now_, track->info.config.layer, gap);
+  deliver_gap(gap);
+}
+
+void CallMember::deliver_gap(const Gap& gap) {
   const RemoteTracks::Track* track = remote_tracks_.find_track(gap.sender_id, gap.track_id);
   if (track != nullptr) connection_.handle_gap(track->source, gap);
 }

@@ -8,12 +8,13 @@
 #include "gateway/reachability_monitor.h"
 #include "gateway/remote_tracks.h"
 #include "gateway/speaker_detector.h"
+#include "gateway/video_scheduler.h"
 
 namespace listcast::gateway {
 
 // A browser's membership: connects a client core to the browser's peer connection, makes the core
 // converge to the browser's desired state, and describes the call in signaling messages. Sans-I/O.
-class CallMember final : private Listener {
+class CallMember final : private Listener, private VideoScheduler::Receiver {
  public:
   class Handler {
    public:
@@ -21,6 +22,8 @@ class CallMember final : private Listener {
     virtual void send_message(const nlohmann::json& message) = 0;
     // Whether the browser is behind in reading. Reports then wait, and only the newest is sent.
     virtual bool is_backlogged() const = 0;
+    // The scheduler has passed video to the connection, so handle_timeout is due.
+    virtual void handle_video_output() = 0;
     virtual void handle_joined() = 0;
     // The leave is saved.
     virtual void handle_left() = 0;
@@ -33,11 +36,12 @@ class CallMember final : private Listener {
 
   // All references outlive the member. `token` is the core's.
   CallMember(client::ClientCore& core, std::string token, webrtc::PeerConnection& connection,
-             const LocalTracks& local_tracks, Handler& handler)
+             const LocalTracks& local_tracks, VideoScheduler& scheduler, Handler& handler)
       : core_(core),
         connection_(connection),
         local_tracks_(local_tracks),
         handler_(handler),
+        video_(scheduler, *this),
         token_(std::move(token)) {}
 
   // `datagram` is for the core.
@@ -66,6 +70,8 @@ class CallMember final : private Listener {
   void on_track_event(TrackEvent event, const TrackInfo& track) override;
   void on_keyframe_request(uint8_t track_id) override;
   void on_target_bit_rate(uint64_t bits_per_second) override;
+  void deliver_video(TimePoint now, const PacketView& packet, bool is_shed) override;
+  void deliver_gap(const Gap& gap) override;
 
   void converge_token(const StateRequest& state);
   void converge_source_filter();
@@ -91,6 +97,7 @@ class CallMember final : private Listener {
   webrtc::PeerConnection& connection_;
   const LocalTracks& local_tracks_;
   Handler& handler_;
+  VideoScheduler::Registration video_;
   // The time of the call in progress, for the listener's methods.
   TimePoint now_;
   // 0 before the join is saved.
@@ -113,6 +120,8 @@ class CallMember final : private Listener {
   std::optional<RequestId> filter_request_;
   // Those that the core has, by identity.
   std::map<std::string, VideoPreference> video_preferences_;
+  // The scheduler's limit that they include.
+  size_t layer_count_ = VideoScheduler::kLayerCount;
 
   bool has_changes_ = false;
   // Whether the last `participants` message had a member with `has_outdated_tracks`.

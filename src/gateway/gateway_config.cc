@@ -49,6 +49,13 @@ nlohmann::json describe_gateways(const GatewayConfig& config) {
   return gateways;
 }
 
+size_t count_standby_peers(const GatewayConfig& config) {
+  const std::vector<cluster::GatewayNode>& gateways = config.topology->get_config().gateways;
+  const size_t site_count =
+      std::ranges::count(gateways, config.node.site, &cluster::GatewayNode::site);
+  return (site_count > 1 ? site_count : gateways.size()) - 1;
+}
+
 bool is_local_gateway(const cluster::GatewayNode& node) {
   return node.http_address.get_listen_address().is_loopback() && node.url.empty();
 }

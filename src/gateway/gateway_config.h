@@ -23,6 +23,9 @@ std::shared_ptr<const GatewayConfig> load_gateway_config(const node::NodeOptions
 // Returns the name, site and URL of each gateway.
 nlohmann::json describe_gateways(const GatewayConfig& config);
 
+// Returns the other gateways that its browsers use as standbys: those of its site, or else all.
+size_t count_standby_peers(const GatewayConfig& config);
+
 // Whether only this machine can reach the gateway.
 bool is_local_gateway(const cluster::GatewayNode& node);
 

@@ -10,6 +10,7 @@
 #include "cluster/key_roles.h"
 #include "cluster/reload.h"
 #include "gateway/browser_session.h"
+#include "gateway/drain_pacer.h"
 #include "gateway/gateway_status.h"
 #include "gateway/leave_api.h"
 #include "gateway/public_api.h"
@@ -72,18 +73,56 @@ class GatewayNode {
     for (TimePoint now; now < stop_time_ && (stop_time_ == kNever || now < earliest_stop_time_ ||
                                              !sessions_.empty() || sdk_service_.has_clients());
          now = io::read_clock()) {
-      context_.load.update_limit(now);
-      if (now >= status_time_) update_status();
+      start_round(now);
+      if (now >= status_time_) {
+        measure_load(now);
+        send_drain_notices(now);
+        update_status();
+      }
       if (now >= sample_time_) sample_telemetry();
-      const TimePoint deadline = run_sessions();
-      std::this_thread::sleep_for(round_time_ + kMinRoundInterval - io::read_clock());
-      round_time_ = io::read_clock();
-      loop_.run_once(std::min({status_time_, sample_time_, deadline}));
+      wait_for_input(run_sessions());
     }
     spdlog::info("gateway {} stops", get_node().name);
   }
 
  private:
+  void start_round(TimePoint now) {
+    const TimePoint busy_time = now - get_idle_duration();
+    const Duration previous_duration = busy_time - std::exchange(busy_time_, busy_time);
+    context_.handshakes.set_media_behind(previous_duration > VideoScheduler::kMaxRoundDuration);
+    context_.video.run_round(now, previous_duration);
+    ++round_count_;
+  }
+
+  // Also handles the input.
+  void wait_for_input(TimePoint deadline) {
+    const TimePoint sleep_time = io::read_clock();
+    std::this_thread::sleep_for(round_time_ + kMinRoundInterval - sleep_time);
+    round_time_ = io::read_clock();
+    sleep_duration_ += round_time_ - sleep_time;
+    loop_.run_once(context_.video.has_waiting_video()
+                       ? round_time_
+                       : std::min({status_time_, sample_time_, deadline}));
+  }
+
+  Duration get_idle_duration() const { return sleep_duration_ + loop_.get_wait_duration(); }
+
+  void measure_load(TimePoint now) {
+    const webrtc::Counters& counters = context_.counters;
+    load_meter_.add_sample(
+        {.cpu_time = io::read_thread_cpu_time(),
+         .idle_time = get_idle_duration(),
+         .round_count = round_count_,
+         .packet_count = counters.received_packet_count + counters.sent_packet_count,
+         .video_packet_count = context_.video.get_served_count()});
+    context_.video.update_layers(now, load_meter_.get_load());
+    Admission::State state{.load = load_meter_.get_load(),
+                           .limited_member_count = context_.video.count_limited_receivers(),
+                           .peer_count = count_standby_peers(*context_.config)};
+    for (const auto& [id, session] : sessions_) session.add_to_admission_state(now, state);
+    context_.admission.set_state(state);
+  }
+
   const cluster::GatewayNode& get_node() const { return context_.config->node; }
 
   void check_url(const cluster::GatewayNode& node) const {
@@ -94,15 +133,17 @@ class GatewayNode {
                     node.name));
   }
 
-  http::ServerOptions make_public_options() const {
+  http::ServerOptions make_public_options() {
     check_url(get_node());
     const SocketAddress address = get_node().http_address.get_listen_address();
     // The surplus lets a full gateway say so.
-    return {.host = address.get_host(),
-            .port = address.port,
-            .tls = options_.tls,
-            .max_websocket_count = 2 * options_.max_connection_count + 16 +
-                                   SdkService::get_max_websocket_count(options_.max_tunnel_count)};
+    return {
+        .host = address.get_host(),
+        .port = address.port,
+        .tls = options_.tls,
+        .run_handshake_step = std::bind_front(&HandshakeWorker::post_task, &context_.handshakes),
+        .max_websocket_count = 2 * options_.max_connection_count + 16 +
+                               SdkService::get_max_websocket_count(options_.max_tunnel_count)};
   }
 
   admin::AdminServerOptions make_admin_options() {
@@ -158,7 +199,7 @@ class GatewayNode {
                      TimePoint open_time) {
     BrowserSession& session =
         sessions_.try_emplace(id, context_, websocket, open_time).first->second;
-    if (stop_time_ != kNever) send_drain_notice(session);
+    if (drain_pacer_) session.send_drain_notice();
   }
 
   // Returns the next deadline.
@@ -190,7 +231,9 @@ class GatewayNode {
                context_.ice.read_overflow_count(),
                context_.counters,
                context_.error_counts,
-               context_.load.get_limit(),
+               load_meter_.get_load(),
+               context_.admission.find_overload(),
+               !context_.admission.check_request(RequestClass::kJoin, 0),
                io::read_clock()};
   }
 
@@ -230,7 +273,7 @@ class GatewayNode {
          .interface_send_drop_count = interfaces.send_drop_count,
          .max_delay = std::max(context_.ice.take_max_read_delay(),
                                std::exchange(context_.max_read_delay, {})),
-         .limits_video = context_.load.get_limit().has_value()},
+         .limits_video = context_.video.is_shedding()},
         browsers);
   }
 
@@ -246,14 +289,24 @@ class GatewayNode {
     sdk_service_.start_drain();
     loop_.post([this] {
       spdlog::info("gateway {} drains", get_node().name);
-      stop_time_ = io::read_clock() + context_.config->topology->get_config().relay.drain_timeout;
+      const Duration timeout = context_.config->topology->get_config().relay.drain_timeout;
+      stop_time_ = io::read_clock() + timeout;
       if (!sessions_.empty()) earliest_stop_time_ = io::read_clock() + kMinDrainDuration;
-      for (auto& [id, session] : sessions_) send_drain_notice(session);
+      drain_pacer_.emplace(sessions_.size(), timeout);
+      send_drain_notices(io::read_clock());
     });
   }
 
-  static void send_drain_notice(BrowserSession& session) {
-    session.send_error({"draining", "the gateway is about to stop"}, "", !session.is_member());
+  // Members go first, because a standby protects its browser until the last moment.
+  void send_drain_notices(TimePoint now) {
+    if (!drain_pacer_) return;
+    for (const bool is_standby : {false, true}) {
+      for (auto& [id, session] : sessions_) {
+        if (!session.needs_drain_notice() || session.is_standby() != is_standby) continue;
+        if (!drain_pacer_->try_take_notice(now)) return;
+        session.send_drain_notice();
+      }
+    }
   }
 
   void handle_signal() {
@@ -295,6 +348,8 @@ class GatewayNode {
   // kNever until a drain starts.
   TimePoint stop_time_ = kNever;
   TimePoint earliest_stop_time_;
+  std::optional<DrainPacer> drain_pacer_;
+  LoadMeter load_meter_;
   GatewayTelemetry telemetry_;
   // Only `interface_thread_` uses it.
   node::InterfaceMonitor interface_monitor_;
@@ -304,6 +359,10 @@ class GatewayNode {
     while (!stop.stop_requested()) interface_loop_.run_once(kNever);
   }};
   TimePoint round_time_;
+  uint64_t round_count_ = 0;
+  Duration sleep_duration_{};
+  // The start of the latest round, on a clock that stops while the thread is idle.
+  TimePoint busy_time_;
   TimePoint sample_time_;
   TimePoint status_time_;
   std::mutex status_mutex_;

@@ -5,7 +5,6 @@
 #include <nlohmann/json.hpp>
 
 #include "cluster/reload.h"
-#include "gateway/load_controller.h"
 #include "io/clock.h"
 
 namespace listcast::gateway {
@@ -15,10 +14,7 @@ std::optional<std::string> find_problem(const GatewayStatus& status) {
   if (status.is_draining) return "draining";
   if (const Duration age = io::read_clock() - status.update_time; age > kMaxStatusAge)
     return fmt::format("stalled: the media thread has not run for {:.1f} s", to_seconds(age));
-  if (!status.load_limit) return std::nullopt;
-  return fmt::format("overloaded: {} browsers are limited to {:.0f} to {:.0f} kbit/s each",
-                     status.member_count, *status.load_limit / 1000,
-                     LoadController::kMaxMemberRatio * *status.load_limit / 1000);
+  return status.overload ? std::optional("overloaded: " + *status.overload) : std::nullopt;
 }
 
 nlohmann::json describe_status(const GatewayStatus& status) {
@@ -32,6 +28,8 @@ nlohmann::json describe_status(const GatewayStatus& status) {
       {"draining", status.is_draining},
       {"member_count", status.member_count},
       {"standby_count", status.standby_count},
+      {"utilization", status.load.utilization.total},
+      {"admits_joins", status.admits_joins},
       {"cluster_fingerprint", cluster::compute_fingerprint(config.topology->get_config())},
       {"keys_fingerprint", cluster::compute_fingerprint(config.keys, cluster::KeyRole::kGateway)}};
 }
@@ -39,8 +37,13 @@ nlohmann::json describe_status(const GatewayStatus& status) {
 void write_metrics(const GatewayStatus& status, admin::MetricsWriter& writer) {
   const webrtc::Counters& counters = status.counters;
   writer.add_gauge("listcast_gateway_draining", "1 while the gateway drains.", status.is_draining);
-  writer.add_gauge("listcast_gateway_overloaded", "1 while the load limits the browsers' video.",
-                   status.load_limit.has_value());
+  writer.add_gauge("listcast_gateway_overloaded", "1 while the load sheds video or delays audio.",
+                   status.overload.has_value());
+  writer.add_gauge("listcast_gateway_full", "1 while the load admits no join.",
+                   !status.admits_joins);
+  writer.add_gauge("listcast_gateway_utilization",
+                   "The media thread's used share of its processor time.",
+                   status.load.utilization.total);
   writer.add_gauge("listcast_gateway_members", "Browsers that are in a call.", status.member_count);
   writer.add_gauge("listcast_gateway_standbys", "Standby connections.", status.standby_count);
   writer.add_counter("listcast_gateway_resumptions_total", "Memberships taken over.",

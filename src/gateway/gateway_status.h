@@ -5,6 +5,7 @@
 
 #include "admin/metrics_writer.h"
 #include "gateway/gateway_config.h"
+#include "gateway/load_meter.h"
 #include "webrtc/counters.h"
 
 namespace listcast::gateway {
@@ -19,8 +20,10 @@ struct GatewayStatus {
   uint64_t socket_overflow_count = 0;
   webrtc::Counters counters;
   std::map<std::string_view, uint64_t> error_counts;
-  // See LoadController::get_limit.
-  std::optional<double> load_limit;
+  Load load;
+  // Why the gateway sheds video or delays audio.
+  std::optional<std::string> overload;
+  bool admits_joins = true;
   // When the media thread made this copy.
   TimePoint update_time;
 };

@@ -62,7 +62,9 @@ IceServer::IceServer(io::EventLoop& loop, const SocketAddress& listen_address,
         return handle_datagram(io::read_clock(), {source, true}, datagram);
       }) {
   loop_.add_reader(udp_socket_.get_descriptor(), [this] {
-    // Each session also has a socket of its own, so this one gets a read for each.
+    // Each session also has a socket of its own, so this one gets a read for each. What arrives
+    // meanwhile waits for the next round, as it does in those.
+    const TimePoint start_time = io::read_clock();
     for (size_t index = 0; index <= sessions_by_username_.size(); ++index) {
       const auto datagrams = udp_socket_.receive_batch();
       const TimePoint now = io::read_clock();
@@ -70,7 +72,10 @@ IceServer::IceServer(io::EventLoop& loop, const SocketAddress& listen_address,
         max_read_delay_ = std::max(max_read_delay_, datagram.read_delay);
         handle_datagram(now - datagram.read_delay, {datagram.source}, datagram.bytes);
       }
-      if (datagrams.size() < io::UdpSocket::kReceiveBatchSize) return;
+      if (datagrams.size() < io::UdpSocket::kReceiveBatchSize ||
+          now - datagrams.back().read_delay > start_time) {
+        return;
+      }
     }
   });
 }

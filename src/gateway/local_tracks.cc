@@ -93,6 +93,11 @@ std::optional<uint8_t> LocalTracks::find_track_id(const std::string& mid,
   return std::nullopt;
 }
 
+bool LocalTracks::is_video(uint8_t track_id) const {
+  const Layer* layer = find_layer(track_id);
+  return layer != nullptr && publications_->at(layer->mid).codec->kind == TrackKind::kVideo;
+}
+
 const LocalTracks::Layer* LocalTracks::find_layer(uint8_t track_id) const {
   const auto entry = layers_.find(track_id);
   return entry != layers_.end() ? &entry->second : nullptr;

@@ -30,6 +30,7 @@ class LocalTracks {
   void update_tracks(TimePoint now, client::ClientCore& core);
 
   std::optional<uint8_t> find_track_id(const std::string& mid, size_t layer_index) const;
+  bool is_video(uint8_t track_id) const;
   // Returns null for a track without a publication.
   const Layer* find_layer(uint8_t track_id) const;
 

@@ -161,14 +161,15 @@ json parse_message(std::string_view text, std::string& type,
   return message;
 }
 
-Request read_request(const json& message, const std::string& type) {
+Request read_request(json message, const std::string& type) {
   if (type == "join") return read_join(message);
   if (type == "join_confirmation") return JoinConfirmationRequest{};
   if (type == "cancel_join") return CancelJoinRequest{read_join(message)};
   if (type == "probe") return ProbeRequest{read_text(message, "record")};
-  if (type == "standby") return StandbyRequest{read_text(message, "record")};
+  if (type == "standby")
+    return StandbyRequest{read_text(message, "record"), read_flag(message, "urgent", false)};
   if (type == "resume") return read_resumption(message);
-  if (type == "offer") return read_offer(message);
+  if (type == "offer") return OfferMessage{std::make_shared<json>(std::move(message))};
   if (type == "answer_applied") return AnswerAppliedRequest{};
   if (type == "state") return read_state(message);
   if (type == "heartbeat") return HeartbeatRequest{};
@@ -194,7 +195,7 @@ Request parse_request(std::string_view text, std::string& type) {
 
 Request parse_unauthorized_request(std::string_view text, std::string& type) {
   size_t element_count = 0;
-  const json message = parse_message(text, type, [&](int, json::parse_event_t, json&) {
+  json message = parse_message(text, type, [&](int, json::parse_event_t, json&) {
     if (++element_count <= kMaxUnauthorizedElementCount) return true;
     throw SignalingError("invalid_message",
                          fmt::format("expected join or resume first, of at most {} JSON elements",
@@ -202,7 +203,11 @@ Request parse_unauthorized_request(std::string_view text, std::string& type) {
   });
   if (type == "offer" || type == "state")
     throw SignalingError("invalid_message", "expected join or resume first");
-  return read_request(message, type);
+  return read_request(std::move(message), type);
+}
+
+OfferRequest parse_offer_message(const OfferMessage& message) {
+  return read_offer(*message.fields);
 }
 
 bool concerns_pending_join(std::string_view text) {

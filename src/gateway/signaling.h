@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <nlohmann/json_fwd.hpp>
 #include <variant>
 
@@ -51,6 +52,8 @@ struct ProbeRequest {
 
 struct StandbyRequest {
   std::string record;
+  // Whether the browser moves as soon as this connection has media.
+  bool is_urgent = false;
 };
 
 struct ResumeRequest {
@@ -73,6 +76,11 @@ struct OfferRequest {
   Publications publications;
   std::map<webrtc::SourceId, std::string> subscriptions;
   webrtc::SubscriptionOptions options;
+};
+
+// An `offer` whose fields have yet to be read, which takes too long for a media thread.
+struct OfferMessage {
+  std::shared_ptr<const nlohmann::json> fields;
 };
 
 struct AnswerAppliedRequest {};
@@ -113,14 +121,16 @@ struct LeaveRequest {
 };
 
 using Request = std::variant<JoinRequest, JoinConfirmationRequest, CancelJoinRequest, ProbeRequest,
-                             StandbyRequest, ResumeRequest, OfferRequest, AnswerAppliedRequest,
+                             StandbyRequest, ResumeRequest, OfferMessage, AnswerAppliedRequest,
                              StateRequest, HeartbeatRequest, LeaveRequest>;
 
-// Throws SignalingError or webrtc::SdpError. Sets `type` first, if `text` has one.
+// Throws SignalingError. Sets `type` first, if `text` has one.
 Request parse_request(std::string_view text, std::string& type);
 // The same for a connection that has proved no membership. Refuses, before it reads their content,
 // the types that need one and a message of many values.
 Request parse_unauthorized_request(std::string_view text, std::string& type);
+// Throws SignalingError or webrtc::SdpError.
+OfferRequest parse_offer_message(const OfferMessage& message);
 // Whether `text` is a `join_confirmation` or a `leave` without a record. Takes constant time.
 bool concerns_pending_join(std::string_view text);
 

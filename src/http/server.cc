@@ -145,6 +145,7 @@ class Server::Implementation {
     const auto connection =
         std::make_shared<Connection>(Stream(std::move(socket), tls_context_.get()));
     wait_for_peer(*connection);
+    connection->stream.set_handshake_runner(options_.run_handshake_step);
     co_await connection->stream.async_handshake(use_awaitable);
     while (co_await serve_request(connection)) {
       connection->expect_input();

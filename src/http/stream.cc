@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/beast/core/basic_stream.hpp>
@@ -14,6 +15,42 @@ namespace {
 
 constexpr std::chrono::seconds kShutdownTimeout{1};
 constexpr size_t kMaxDiscardedBytes = 1024 * 1024;
+
+using TcpStream = beast::basic_stream<asio::ip::tcp, Executor>;
+
+// The layer below TLS. OpenSSL computes in the completion handlers of its reads and writes, so
+// these run through `runner` while there is one.
+struct TlsCarrier {
+  using executor_type = Executor;
+  using lowest_layer_type = TcpStream;
+
+  executor_type get_executor() { return tcp.get_executor(); }
+  TcpStream& lowest_layer() { return tcp; }
+
+  void async_read_some(const auto& buffers, auto&& handler) {
+    start_operation([this, buffers](auto next) { tcp.async_read_some(buffers, std::move(next)); },
+                    std::forward<decltype(handler)>(handler));
+  }
+
+  void async_write_some(const auto& buffers, auto&& handler) {
+    start_operation([this, buffers](auto next) { tcp.async_write_some(buffers, std::move(next)); },
+                    std::forward<decltype(handler)>(handler));
+  }
+
+  void start_operation(auto start, Stream::Completion completion) {
+    if (!runner) return start(std::move(completion));
+    Stream::Completion pass_to_runner =
+        [this, shared = std::make_shared<Stream::Completion>(std::move(completion))](
+            ErrorCode error, size_t size) {
+          runner([=, work = asio::make_work_guard(get_executor())] { (*shared)(error, size); });
+        };
+    asio::post(get_executor(),
+               [start, next = std::move(pass_to_runner)]() mutable { start(std::move(next)); });
+  }
+
+  TcpStream& tcp;
+  TaskRunner runner;
+};
 
 }  // namespace
 
@@ -51,8 +88,6 @@ std::shared_ptr<asio::ssl::context> create_client_tls_context(
 }
 
 struct Stream::Layers {
-  using TcpStream = beast::basic_stream<asio::ip::tcp, Executor>;
-
   explicit Layers(Socket socket) : tcp(std::move(socket)) {}
 
   void discard_input(size_t remaining_size, Completion completion) {
@@ -68,7 +103,8 @@ struct Stream::Layers {
   }
 
   TcpStream tcp;
-  std::optional<asio::ssl::stream<TcpStream&>> tls;
+  TlsCarrier carrier{tcp};
+  std::optional<asio::ssl::stream<TlsCarrier&>> tls;
   asio::ssl::stream_base::handshake_type role = asio::ssl::stream_base::server;
 };
 
@@ -76,7 +112,7 @@ Stream::Stream(Socket socket, asio::ssl::context* tls_context)
     : layers_(std::make_unique<Layers>(std::move(socket))) {
   ErrorCode ignored_error;
   layers_->tcp.socket().set_option(asio::ip::tcp::no_delay(true), ignored_error);
-  if (tls_context != nullptr) layers_->tls.emplace(layers_->tcp, *tls_context);
+  if (tls_context != nullptr) layers_->tls.emplace(layers_->carrier, *tls_context);
 }
 
 Stream::Stream(Stream&&) noexcept = default;
@@ -136,14 +172,22 @@ std::string Stream::describe_certificate_defect() {
   return result == X509_V_OK ? "" : X509_verify_cert_error_string(result);
 }
 
+void Stream::set_handshake_runner(TaskRunner runner) {
+  layers_->carrier.runner = std::move(runner);
+}
+
 void Stream::start_handshake(Completion completion) {
-  auto finish_handshake = [completion = std::move(completion)](ErrorCode error = {}) mutable {
-    completion(error, 0);
+  auto finish_handshake = [&carrier = layers_->carrier,
+                           completion = std::move(completion)](ErrorCode error = {}) mutable {
+    asio::post(carrier.get_executor(), [&carrier, error, next = std::move(completion)]() mutable {
+      carrier.runner = nullptr;
+      next(error, 0);
+    });
   };
   if (auto& tls = layers_->tls) {
     tls->async_handshake(layers_->role, std::move(finish_handshake));
   } else {
-    asio::post(get_executor(), std::move(finish_handshake));
+    finish_handshake();
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
 namespace listcast::http {
 
@@ -9,5 +10,8 @@ struct TlsOptions {
   std::filesystem::path certificate_chain_file;
   std::filesystem::path private_key_file;
 };
+
+// Runs `task` later, on another thread.
+using TaskRunner = std::function<void(std::function<void()> task)>;
 
 }  // namespace listcast::http

@@ -33,6 +33,7 @@ void EventLoop::run_once(TimePoint deadline) {
   const int count = epoll_pwait2(epoll_.get(), events.data(), events.size(),
                                  deadline == kNever ? nullptr : &timeout, nullptr);
   if (count < 0 && errno != EINTR) check_system_call(count, "epoll_pwait2");
+  if (remaining > 0ns) wait_duration_ += read_clock() - now;
   for (int index = 0; index < count; ++index) {
     const auto reader = readers_.find(events[index].data.fd);
     if (reader == readers_.end()) continue;

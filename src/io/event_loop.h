@@ -29,6 +29,9 @@ class EventLoop {
   // callbacks. A past deadline only polls.
   void run_once(TimePoint deadline);
 
+  // The total time that run_once has waited.
+  Duration get_wait_duration() const { return wait_duration_; }
+
   // Runs `task` on the loop's thread.
   void post(Callback task);
 
@@ -51,6 +54,7 @@ class EventLoop {
   FileDescriptor epoll_;
   FileDescriptor wakeup_;
   std::unordered_map<int, std::shared_ptr<Callback>> readers_;
+  Duration wait_duration_{};
   std::mutex mutex_;
   std::vector<Callback> posted_tasks_;
 };

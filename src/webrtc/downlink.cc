@@ -127,18 +127,6 @@ TimePoint Downlink::get_next_deadline() const {
   return pacer_ ? std::min(duplicate_time, pacer_->get_available_time(0)) : TimePoint{};
 }
 
-void Downlink::set_demand(congestion::Demand demand) {
-  demand_ = demand.bits_per_second;
-  // A probe would add to the load.
-  demand.is_restricted &= !load_limit_;
-  controller_.set_demand(demand);
-}
-
-std::optional<double> Downlink::get_capacity() const {
-  const std::optional<double> rate = controller_.get_sustained_rate();
-  return rate && (!load_limit_ || rate < load_limit_) ? rate : load_limit_;
-}
-
 bool Downlink::is_overloaded() const {
   const std::optional<double> rate = controller_.get_rate();
   return is_shedding_ || (rate && 8.0 * queued_bytes_ > *rate * to_seconds(kMaxBacklog));

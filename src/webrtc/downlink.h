@@ -56,15 +56,12 @@ class Downlink {
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const;
 
-  void set_demand(congestion::Demand demand);
-  double get_demand() const { return demand_; }
-  // What the CPU time of an overloaded gateway allows.
-  void set_load_limit(std::optional<double> bits_per_second) { load_limit_ = bits_per_second; }
-  // Makes is_overloaded true, for video that has waited for the gateway's CPU.
+  void set_demand(congestion::Demand demand) { controller_.set_demand(demand); }
+  // Makes is_overloaded true, for video that the gateway has no processor time for.
   void set_shedding(bool is_shedding) { is_shedding_ = is_shedding; }
   bool is_shedding() const { return is_shedding_; }
-  // In bits per second. Absent without a limit of the link or the load.
-  std::optional<double> get_capacity() const;
+  // In bits per second. Absent without a limit.
+  std::optional<double> get_capacity() const { return controller_.get_sustained_rate(); }
   // Whether more video would be too late to be of use.
   bool is_overloaded() const;
   Duration get_round_trip_time() const { return round_trip_time_.value_or(0ns); }
@@ -92,8 +89,6 @@ class Downlink {
   Sink sink_;
   PaddingSource create_padding_;
   congestion::CongestionController controller_{congestion::Side::kSender};
-  double demand_ = 0;
-  std::optional<double> load_limit_;
   bool is_shedding_ = false;
 
   // Retransmissions, then video.

@@ -15,8 +15,8 @@ constexpr int kMaxDatagramSize = 1200;
 constexpr int64_t kSecondsPerDay = 86400;
 // In the order of preference.
 constexpr const char* kSrtpProfiles = "SRTP_AEAD_AES_128_GCM:SRTP_AES128_CM_SHA1_80";
-// In the order of preference, which overrides the client's. RFC 8827 requires P-256, and OpenSSL 3.0
-// takes over ten times as long for the last two.
+// In the order of preference, which overrides the client's. RFC 8827 requires P-256, and
+// OpenSSL 3.0 takes over ten times as long for the last two.
 constexpr const char* kKeyExchangeGroups = "P-256:X25519:P-384:P-521";
 // OpenSSL's default of a second would be most of the time to the first picture.
 constexpr unsigned kInitialTimeoutUs = 200'000;

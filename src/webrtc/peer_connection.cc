@@ -11,7 +11,6 @@ constexpr uint32_t kFeedbackSsrc = 2;
 constexpr std::string_view kFeedbackName = "gateway";
 constexpr Duration kFeedbackInterval = 50ms;
 constexpr Duration kReportInterval = 500ms;
-constexpr Duration kHandshakePollInterval = 100ms;
 // Browsers keep a bit rate in 32 bits.
 constexpr uint64_t kMaxBitRate = 1'000'000'000;
 
@@ -23,12 +22,12 @@ std::string format_stream_id(SourceId source, const SubscriptionOptions& options
 
 }  // namespace
 
-PeerConnection::PeerConnection(const DtlsContext& context, LocalTransport transport, BatchSink sink,
-                               Handler& handler, Counters& counters)
+PeerConnection::PeerConnection(LocalTransport transport, BatchSink sink, Handler& handler,
+                               Counters& counters)
     : local_transport_(std::move(transport)),
       handler_(handler),
       counters_(counters),
-      transport_(context, std::move(sink), counters),
+      transport_(std::move(sink), counters),
       downlink_([this](ByteView packet) { transport_.send_packet(packet); },
                 [this] { return create_padding(); }) {}
 
@@ -126,7 +125,7 @@ void PeerConnection::remove_ended_streams(const Offer& offer) {
 
 bool PeerConnection::handle_datagram(TimePoint now, TimePoint arrival_time, ByteView datagram) {
   now_ = now;
-  const ByteView plaintext = transport_.handle_datagram(datagram, remote_fingerprint_);
+  const ByteView plaintext = transport_.unprotect_datagram(datagram);
   if (plaintext.empty()) return false;
   if (const auto content = rtp::parse_rtcp(plaintext)) {
     handle_rtcp(*content);
@@ -249,8 +248,7 @@ TimePoint PeerConnection::get_next_deadline() const {
 void PeerConnection::send_requests_and_reports() {
   const bool is_report_due = now_ >= report_time_;
   if (is_report_due) {
-    report_time_ = now_ + (is_connected() ? kReportInterval : kHandshakePollInterval);
-    transport_.handle_timeout();
+    report_time_ = now_ + kReportInterval;
     for (const auto& [source, sender] : senders_) sender.stream->repair_last_packet(now_);
   }
   request_time_ = kNever;
@@ -285,6 +283,12 @@ void PeerConnection::request_keyframe(TimePoint now, const std::string& mid, siz
   if (is_layer_paused(mid, layer)) return;
   receivers_.at(mid).layers.at(layer).request_keyframe();
   request_time_ = now;
+}
+
+bool PeerConnection::receives_video() const {
+  return std::ranges::any_of(receivers_, [](const auto& entry) {
+    return entry.second.section.formats.front().codec->kind == TrackKind::kVideo;
+  });
 }
 
 bool PeerConnection::is_layer_paused(const std::string& mid, size_t layer) const {

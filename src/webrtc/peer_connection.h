@@ -6,8 +6,8 @@
 #include "webrtc/arrival_log.h"
 #include "webrtc/layer_activity.h"
 #include "webrtc/receive_stream.h"
-#include "webrtc/secure_transport.h"
 #include "webrtc/send_stream.h"
+#include "webrtc/srtp_transport.h"
 
 namespace listcast::webrtc {
 
@@ -26,8 +26,8 @@ struct SubscriptionOptions {
   bool accepts_duplicates = true;
 };
 
-// The sans-I/O counterpart of one browser's RTCPeerConnection, above ICE. It exchanges the payloads
-// of tracks (docs/rtp-bridge.md) with its owner.
+// The sans-I/O counterpart of one browser's RTCPeerConnection, above ICE and DTLS. It exchanges the
+// payloads of tracks (docs/rtp-bridge.md) with its owner.
 class PeerConnection {
  public:
   class Handler {
@@ -42,9 +42,7 @@ class PeerConnection {
     virtual void handle_layer_change(TimePoint now) = 0;
   };
 
-  // `transport.fingerprint` is that of `context`.
-  PeerConnection(const DtlsContext& context, LocalTransport transport, BatchSink sink,
-                 Handler& handler, Counters& counters);
+  PeerConnection(LocalTransport transport, BatchSink sink, Handler& handler, Counters& counters);
 
   // Receives the sections of `published_mids`, sends `subscriptions` in theirs, and returns the
   // answer. Throws SdpError, having changed nothing.
@@ -54,9 +52,13 @@ class PeerConnection {
   // The browser has applied the last answer. New subscriptions start only now: a browser discards a
   // packet that overtakes the answer, or guesses its section.
   void confirm_answer();
+  // Of the offers. The DTLS handshake has to check it.
+  const std::string& get_remote_fingerprint() const { return remote_fingerprint_; }
+  // The DTLS handshake has completed.
+  void set_keys(const SrtpKeys& keys) { transport_.set_keys(keys); }
   bool is_connected() const { return transport_.is_connected(); }
 
-  // Returns whether the datagram is authentic. Throws DtlsError.
+  // Returns whether `datagram` is authentic SRTP or SRTCP.
   bool handle_datagram(TimePoint now, TimePoint arrival_time, ByteView datagram);
   // Also sends what the other methods have queued, so call it after them.
   void handle_timeout(TimePoint now);
@@ -65,6 +67,8 @@ class PeerConnection {
   // Queues an empty receiver report, which shows the browser that an idle path works.
   void send_keepalive();
   void request_keyframe(TimePoint now, const std::string& mid, size_t layer);
+  // Whether the browser publishes any.
+  bool receives_video() const;
   bool is_layer_paused(const std::string& mid, size_t layer) const;
   // Limits the sum of the browser's encoders, or lifts the limit with kUnlimitedBitRate.
   void set_uplink_limit(TimePoint now, uint64_t bits_per_second);
@@ -125,7 +129,7 @@ class PeerConnection {
   const LocalTransport local_transport_;
   Handler& handler_;
   Counters& counters_;
-  SecureTransport transport_;
+  SrtpTransport transport_;
   Downlink downlink_;
   ArrivalLog arrivals_;
   // The time of the call in progress, for the streams' sinks.

@@ -4,6 +4,7 @@
 //   INTERPOSER_CLOCK_OFFSET_FILE     holds an int64 of seconds that is added to the wall clock
 //   INTERPOSER_SEND_COST_FILE        holds an int64 of nanoseconds that a send takes per byte
 //   INTERPOSER_NETLINK_BLOCK_FILE    holds an int64 that blocks netlink requests while it is not 0
+//   INTERPOSER_DTLS_BLOCK_FILE       holds an int64 that blocks DTLS handshakes while it is not 0
 //   INTERPOSER_STARTUP_SIGNAL        is raised while the libraries are initialized
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -97,6 +98,16 @@ ssize_t sendmsg(int descriptor, const msghdr* message, int flags) {
   if (!is_enabled || !check_segmented_send(*message)) return original(descriptor, message, flags);
   errno = EIO;
   return -1;
+}
+
+// NOLINTNEXTLINE(readability-identifier-naming)
+int SSL_do_handshake(void* connection) {
+  static auto* const original = find_original<int(void*)>("SSL_do_handshake");
+  static const volatile int64_t* const is_blocked = map_setting("INTERPOSER_DTLS_BLOCK_FILE");
+  while (is_blocked != nullptr && *is_blocked != 0) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  return original(connection);
 }
 
 int setsockopt(int descriptor, int level, int name, const void* value, socklen_t size) noexcept {

@@ -39,6 +39,12 @@ class Connection:
             **fields,
         )
 
+    def publish_video(self) -> None:
+        sdp = "v=0\r\no=- 1 2 IN IP4 127.0.0.1\r\ns=-\r\nt=0 0\r\na=fingerprint:sha-256 0a:0b\r\n"
+        sdp += "m=video 9 UDP/TLS/RTP/SAVPF 96\r\na=mid:0\r\na=rtpmap:96 VP8/90000\r\n"
+        publications = [{"mid": "0", "label": ""}]
+        self.send_message("offer", sdp=sdp, publications=publications, subscriptions=[])
+
     def read_texts(self) -> list[str]:
         return [message["text"] for message in self.read_message("messages")["messages"]]
 
@@ -54,5 +60,7 @@ class Connection:
         return wait_until(read_next)
 
 
-def join_call(cluster: Cluster, identity: str, gateway: str = FIRST) -> Connection:
-    return Connection(cluster, gateway, "join", token=cluster.create_token("demo", identity))
+def join_call(
+    cluster: Cluster, identity: str, gateway: str = FIRST, call: str = "demo"
+) -> Connection:
+    return Connection(cluster, gateway, "join", token=cluster.create_token(call, identity))

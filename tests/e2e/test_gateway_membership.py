@@ -50,13 +50,6 @@ def wait_for_qualities(connection: Connection, *expected_qualities: str) -> None
     wait_until(lambda: read_qualities() == expected_qualities)
 
 
-def publish_video(connection: Connection) -> None:
-    sdp = "v=0\r\no=- 1 2 IN IP4 127.0.0.1\r\ns=-\r\nt=0 0\r\na=fingerprint:sha-256 0a:0b\r\n"
-    sdp += "m=video 9 UDP/TLS/RTP/SAVPF 96\r\na=mid:0\r\na=rtpmap:96 VP8/90000\r\n"
-    publications = [{"mid": "0", "label": ""}]
-    connection.send_message("offer", sdp=sdp, publications=publications, subscriptions=[])
-
-
 def list_wildcard_ports(namespace: NetworkNamespace, pid: int) -> list[str]:
     sockets = namespace.run_command("ss --udp --listening --numeric --processes")
     return re.findall(rf"0\.0\.0\.0:(\d+) .*pid={pid},", sockets)
@@ -238,7 +231,7 @@ def test_member_that_hears_an_sdk_member_is_told_of_no_partition(cluster: Cluste
 def test_lone_member_of_an_isolated_site_is_told_of_the_partition(cluster: Cluster) -> None:
     ann = join_call(cluster, "ann", SECOND)
     wait_for_qualities(ann, "excellent")
-    publish_video(ann)
+    ann.publish_video()
     for name in [name for name in cluster.processes if name.startswith("site-0")]:
         cluster.stop_node(name, signal.SIGKILL)
     ann.read_message("partitioned")
@@ -281,7 +274,7 @@ def test_members_that_all_share_an_isolated_site_learn_of_a_later_join(
     cluster.start_all()
     ann, cat = (join_call(cluster, identity, SECOND) for identity in ("ann", "cat"))
     ann_id, cat_id = (member.read_message("joined")["member_id"] for member in (ann, cat))
-    publish_video(ann)
+    ann.publish_video()
     # Their states show that they are browsers.
     ann.send_state(cat_id)
     cat.send_state(ann_id, "hello")
@@ -312,7 +305,7 @@ def test_member_that_nobody_hears_is_told_to_move(
         bob.join().wait(TIMEOUT_SECONDS)
         track_id = bob.publish_track(listcast.TrackKind.AUDIO)
         ann = join_call(cluster, "ann", SECOND)
-        publish_video(ann)
+        ann.publish_video()
         wait_for_qualities(ann, "excellent", "excellent")
         ports = ", ".join(list_wildcard_ports(namespace, cluster.processes[SECOND].pid))
         namespace.run_command("nft add table ip test")

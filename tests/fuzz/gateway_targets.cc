@@ -24,10 +24,10 @@ void answer_request(ByteView input) {
   std::string type;
   try {
     const gateway::Request request = gateway::parse_request(as_text(input), type);
-    if (const auto* offer = std::get_if<gateway::OfferRequest>(&request)) {
-      const std::vector<webrtc::SectionAnswer> answers(offer->offer.sections.size(),
-                                                       {.send_ssrc = 1});
-      webrtc::format_answer(offer->offer, answers, {}, 1);
+    if (const auto* message = std::get_if<gateway::OfferMessage>(&request)) {
+      const webrtc::Offer offer = gateway::parse_offer_message(*message).offer;
+      const std::vector<webrtc::SectionAnswer> answers(offer.sections.size(), {.send_ssrc = 1});
+      webrtc::format_answer(offer, answers, {}, 1);
     }
   } catch (const gateway::SignalingError& error) {
     check_property(!error.get_code().empty(), "an error has a code");

@@ -29,6 +29,7 @@ class PublicationTest : public client::CallFixture, public CallMember::Handler {
 
   void send_message(const nlohmann::json&) override {}
   bool is_backlogged() const override { return false; }
+  void handle_video_output() override {}
   void handle_joined() override {}
   void handle_left() override {}
   void handle_state(const std::string&) override {}
@@ -52,7 +53,8 @@ TEST_P(PublicationTest, OnlyAnUnmuteRequestsAKeyframe) {
 
 TEST_P(PublicationTest, SenderReportBehindAFrameOfASlowSourceDiscardsNothing) {
   client::Participant& sender = participants_[0];
-  CallMember member(sender.core, "", browser_.connection, tracks_, *this);
+  VideoScheduler scheduler;
+  CallMember member(sender.core, "", browser_.connection, tracks_, scheduler, *this);
   for (int index = 0; index < 20; ++index) {
     member.send_media(now(), 0, Bytes(300), {index == 0, true});
     if (index >= 10) member.send_media(now(), 0, Bytes(28), {false, true});

@@ -5,6 +5,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/read.hpp>
 #include <boost/asio/ssl.hpp>
+#include <boost/asio/thread_pool.hpp>
 #include <boost/beast/websocket/ssl.hpp>
 #include <boost/beast/websocket/stream.hpp>
 #include <future>
@@ -175,6 +176,28 @@ TEST_F(WebSocketTest, ChecksAccessAndTheConnectionLimitBeforeTheUpgrade) {
   Client client = open_websocket();
   EXPECT_THROW(open_websocket("/rooms/b?token=1"), boost::system::system_error);
   EXPECT_EQ(exchange_messages(client, "open"), "a:open");
+}
+
+TEST_F(WebSocketTest, BlockedHandshakeRunnerDelaysNoOpenConnection) {
+  asio::thread_pool runner(1);
+  std::atomic<int> step_count = 0;
+  start_server({.tls = tls, .run_handshake_step = [&](std::function<void()> step) {
+                  asio::post(runner, std::move(step));
+                  ++step_count;
+                  step_count.notify_one();
+                }});
+  Client client = open_websocket();
+  std::promise<void> release;
+  asio::post(runner, [&] { release.get_future().wait(); });
+  const int previous_count = step_count;
+  auto second_client = std::async([&] { return open_websocket("/rooms/b?token=1"); });
+  step_count.wait(previous_count);
+  EXPECT_EQ(exchange_messages(client, "open"), "a:open");
+  EXPECT_EQ(second_client.wait_for(0s), std::future_status::timeout);
+  release.set_value();
+  Client opened_client = second_client.get();
+  EXPECT_EQ(exchange_messages(opened_client, "open"), "b:open");
+  server->stop();
 }
 
 TEST_F(WebSocketTest, ClosesOnAnOversizedMessageOrAnException) {

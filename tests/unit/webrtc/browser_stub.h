@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <openssl/ssl.h>
 
+#include "webrtc/dtls.h"
 #include "webrtc/peer_connection.h"
 
 namespace listcast::webrtc {
@@ -13,6 +14,9 @@ class BrowserStub : public PeerConnection::Handler {
   void connect(Offer offer, const char* srtp_profile = "SRTP_AEAD_AES_128_GCM") {
     offer.fingerprint = context_.get_fingerprint();
     connection.apply_offer(offer, {}, {});
+    DtlsEndpoint server(
+        context_, [this](ByteView datagram) { store_batch(datagram, datagram.size()); },
+        DtlsRole::kServer);
     const std::shared_ptr<SSL> owner(SSL_new(context_.get_native_context()), SSL_free);
     SSL* client = owner.get();
     SSL_set_bio(client, BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
@@ -22,7 +26,8 @@ class BrowserStub : public PeerConnection::Handler {
       ASSERT_LT(flight, 3);
       Bytes datagram(BIO_ctrl_pending(SSL_get_wbio(client)));
       BIO_read(SSL_get_wbio(client), datagram.data(), datagram.size());
-      connection.handle_datagram(now, now, datagram);
+      if (const auto keys = server.handle_datagram(datagram, connection.get_remote_fingerprint()))
+        connection.set_keys(*keys);
       for (const Bytes& reply : std::exchange(datagrams_, {})) {
         BIO_write(SSL_get_rbio(client), reply.data(), reply.size());
       }
@@ -94,8 +99,7 @@ class BrowserStub : public PeerConnection::Handler {
  public:
   TimePoint now{1h};
   Counters counters;
-  PeerConnection connection{
-      context_, {}, std::bind_front(&BrowserStub::store_batch, this), *this, counters};
+  PeerConnection connection{{}, std::bind_front(&BrowserStub::store_batch, this), *this, counters};
   std::vector<Bytes> track_payloads;
   bool is_muted = false;
   int keyframe_request_count = 0;

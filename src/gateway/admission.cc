@@ -1,0 +1,121 @@
+#include "gateway/admission.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+namespace listcast::gateway {
+namespace {
+
+// Measured shares of a core (journal/gateway-admission.md): a member that sends audio, the video
+// that it sends, and each audio and video that it receives.
+constexpr double kMemberUtilization = 0.003;
+constexpr double kSentVideoUtilization = 0.002;
+constexpr double kAudioUtilization = 0.001;
+constexpr double kVideoUtilization = 0.002;
+// Before the roster is known.
+constexpr size_t kAssumedCallSize = 3;
+// The assumption weighs as much as this many measured members.
+constexpr double kAssumptionWeight = 8;
+
+// A browser connects within this time, or is no load.
+constexpr Duration kConnectionTimeout = 3s;
+
+// Below the VideoScheduler's limit, so that all admitted video returns after an overload.
+constexpr double kMaxJoinUtilization = 0.85;
+// These are linear extrapolations. A saturated thread batches more, so audio is 60 ms late at 1.35
+// and is lost from 1.65. The difference leaves room for the standbys of admitted members.
+constexpr double kMaxJoinFailoverLoad = 1.35;
+constexpr double kMaxStandbyFailoverLoad = 1.5;
+// Video is shed at shorter rounds, so audio alone saturates the thread.
+constexpr Duration kMaxRoundDuration = 40ms;
+
+Utilization estimate_member(size_t call_size, bool has_video) {
+  const size_t other_count = (call_size == 0 ? kAssumedCallSize : call_size) - 1;
+  const double audio = kMemberUtilization + other_count * kAudioUtilization +
+                       (has_video ? kSentVideoUtilization : 0);
+  return {audio + (has_video ? other_count * kVideoUtilization : 0), audio};
+}
+
+}  // namespace
+
+void LoadReservation::start(TimePoint now) {
+  media_time_ = now + kConnectionTimeout;
+}
+
+void LoadReservation::note_connection(TimePoint now) {
+  media_time_ = std::min(media_time_, now);
+}
+
+Utilization LoadReservation::get_utilization(TimePoint now, size_t call_size,
+                                             bool sends_video) const {
+  // The part of a step that the load meter has yet to show.
+  const double weight = std::exp(-to_seconds(std::max(now - media_time_, 0ns)) /
+                                 to_seconds(LoadMeter::kTimeConstant));
+  const auto [total, audio] = estimate_member(call_size, sends_video);
+  return {weight * total, weight * audio};
+}
+
+std::optional<std::string> Admission::find_overload() const {
+  if (is_audio_late())
+    return fmt::format("audio waits for rounds of {} ms", state_.load.round_duration / 1ms);
+  if (state_.limited_member_count == 0) return std::nullopt;
+  return fmt::format("{} of {} browsers get lower layers or no video", state_.limited_member_count,
+                     state_.member_count);
+}
+
+std::optional<Admission::Refusal> Admission::check_request(RequestClass request_class,
+                                                           size_t waiting_job_count) const {
+  // A member that resumes needs only its audio to fit.
+  if (request_class == RequestClass::kJoin || is_audio_late()) {
+    if (const auto overload = find_overload())
+      return Refusal{"the gateway is overloaded: " + *overload};
+  }
+  if (request_class == RequestClass::kJoin) {
+    if (auto reason = find_join_obstacle(state_.reservation))
+      return Refusal{std::move(*reason), !find_join_obstacle({})};
+  } else if (request_class == RequestClass::kStandby &&
+             predict_failover_load(0, state_.standby_count + 1) > kMaxStandbyFailoverLoad) {
+    return Refusal{fmt::format("the gateway has no processor time for more than {} standbys",
+                               state_.standby_count)};
+  }
+  if (waiting_job_count < kMaxWaitingJobCount) return std::nullopt;
+  return Refusal{fmt::format("{} handshake steps are waiting at the gateway", waiting_job_count),
+                 /*is_transient=*/true};
+}
+
+void Admission::add_member() {
+  ++state_.member_count;
+  state_.reservation += estimate_member(kAssumedCallSize, /*has_video=*/false);
+}
+
+bool Admission::is_audio_late() const {
+  return state_.load.round_duration > kMaxRoundDuration;
+}
+
+double Admission::predict_failover_load(double reserved_utilization, size_t standby_count) const {
+  const double own_load = state_.load.utilization.audio + reserved_utilization;
+  if (state_.peer_count == 0) return own_load;
+  const double assumed_load = estimate_member(kAssumedCallSize, /*has_video=*/false).audio;
+  const double member_load =
+      (own_load + kAssumptionWeight * assumed_load) / (state_.member_count + kAssumptionWeight);
+  return own_load + member_load * standby_count / state_.peer_count;
+}
+
+std::optional<std::string> Admission::find_join_obstacle(const Utilization& reservation) const {
+  const double utilization = state_.load.utilization.total + reservation.total;
+  if (utilization > kMaxJoinUtilization) {
+    return fmt::format(
+        "the gateway's members need {:.0f}% of its processor time; the limit is {:.0f}%",
+        100 * utilization, 100 * kMaxJoinUtilization);
+  }
+  // The standbys of the other gateways' newest members have yet to arrive.
+  const size_t standby_count = std::max(state_.standby_count, state_.member_count);
+  if (predict_failover_load(reservation.audio, standby_count) <= kMaxJoinFailoverLoad)
+    return std::nullopt;
+  return fmt::format("the gateway has {} members, and keeps its other processor time for standbys",
+                     state_.member_count);
+}
+
+}  // namespace listcast::gateway
