@@ -44,6 +44,8 @@ export class GatewayConnection {
   hasSentRequest = false;
   /** The join that was sent, until the gateway has issued a record or has ended it. */
   openJoin?: JoinParameters;
+  /** How long to wait before another request, if the gateway has refused this one for its load. */
+  retryDelayMs?: number;
   // Absent while the gateway is probed.
   private socket?: WebSocket;
   private abandonSample?: () => void;
@@ -230,6 +232,7 @@ export class GatewayConnection {
       message.type === "error" &&
       (message.fatal || ["offer", "state"].includes(message.request ?? ""))
     ) {
+      this.retryDelayMs = message.retry_after_ms;
       return this.reportFailure(message.code, message.message);
     }
     if (message.type === "heartbeat") return this.liveness.addHeartbeat(nowMs, message.silence_ms);

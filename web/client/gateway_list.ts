@@ -23,6 +23,28 @@ export function interleaveSites(gateways: Entry[]): string[] {
 }
 
 /**
+ * Splits the list of the gateway `name`, which `url` reaches. Prefers its site, in random order, and
+ * never gives up TLS.
+ */
+function rankGateways(
+  url: string,
+  name: string,
+  gateways: Gateway[],
+): { current: Entry; others: Entry[] } {
+  const scheme = url.startsWith("https:") ? "https:" : "http";
+  const current = gateways.find((gateway) => gateway.name === name);
+  const currentUrl = current?.url.startsWith(scheme) ? current.url : url;
+  const others = gateways
+    .filter((gateway) => gateway.url.startsWith(scheme) && gateway.url !== currentUrl)
+    .map((gateway) => ({
+      ...gateway,
+      rank: Math.random() + (gateway.site === current?.site ? 0 : 1),
+    }))
+    .sort((first, second) => first.rank - second.rank);
+  return { current: { url: currentUrl, site: current?.site ?? currentUrl }, others };
+}
+
+/**
  * The gateways that a session can use. Those that have failed come last, and so does a site in
  * which two have failed, because a site can have dozens and each silent one costs a timeout.
  */
@@ -31,6 +53,9 @@ export class GatewayList {
   private entries: Entry[];
   private readonly gatewayFailureTimesMs = new Map<string, number>();
   private readonly siteFailureTimesMs = new Map<string, number>();
+  // Of the gateways that are full. One without room for a standby may have room for a member.
+  private readonly retryTimes = new Map<string, { timeMs: number; wasUrgent: boolean }>();
+  private readonly removedUrls = new Set<string>();
 
   constructor(
     urls: string[],
@@ -54,6 +79,18 @@ export class GatewayList {
       })
       .sort((first, second) => first.timeMs - second.timeMs || first.ownTimeMs - second.ownTimeMs)
       .map(({ url }) => url);
+  }
+
+  /** Like `listUrls`, without the gateways that have asked for a later retry. */
+  listAvailableUrls(isUrgent: boolean): string[] {
+    return this.listUrls().filter((url) => {
+      const retry = this.retryTimes.get(url);
+      return !retry || this.getTimeMs() >= retry.timeMs || (isUrgent && !retry.wasUrgent);
+    });
+  }
+
+  postponeGateway(url: string, delayMs: number, wasUrgent: boolean): void {
+    this.retryTimes.set(url, { timeMs: this.getTimeMs() + delayMs, wasUrgent });
   }
 
   listUrlsAcrossSites(): string[] {
@@ -88,6 +125,7 @@ export class GatewayList {
   }
 
   removeGateway(url: string): void {
+    this.removedUrls.add(url);
     this.entries = this.entries.filter((entry) => entry.url !== url);
   }
 
@@ -100,22 +138,20 @@ export class GatewayList {
     }
   }
 
+  /** Appends the untried gateways in the list of the gateway `name`, which `url` reaches. */
+  addGateways(url: string, name: string, gateways: Gateway[]): void {
+    const knownUrls = new Set([...this.removedUrls, ...this.entries.map((entry) => entry.url)]);
+    const { others } = rankGateways(url, name, gateways);
+    this.entries.push(...others.filter((other) => !knownUrls.has(other.url)));
+  }
+
   /**
    * Replaces the list with that of the gateway `name`, which `url` reaches, and returns that
-   * gateway's URL. Prefers its site, in random order, and never gives up TLS.
+   * gateway's URL.
    */
   adoptGateways(url: string, name: string, gateways: Gateway[]): string {
-    const scheme = url.startsWith("https:") ? "https:" : "http";
-    const current = gateways.find((gateway) => gateway.name === name);
-    const currentUrl = current?.url.startsWith(scheme) ? current.url : url;
-    const others = gateways
-      .filter((gateway) => gateway.url.startsWith(scheme) && gateway.url !== currentUrl)
-      .map((gateway) => ({
-        ...gateway,
-        rank: Math.random() + (gateway.site === current?.site ? 0 : 1),
-      }))
-      .sort((first, second) => first.rank - second.rank);
-    this.entries = [...others, { url: currentUrl, site: current?.site ?? currentUrl }];
-    return currentUrl;
+    const { current, others } = rankGateways(url, name, gateways);
+    this.entries = [...others, current];
+    return current.url;
   }
 }

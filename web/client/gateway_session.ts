@@ -27,6 +27,8 @@ const STANDBY_RENEWAL_INTERVAL_MS = 20_000;
 const MIN_RETRY_INTERVAL_MS = 250;
 const MAX_RETRY_INTERVAL_MS = 1000;
 const MAX_STANDBY_RETRY_INTERVAL_MS = 8000;
+// The pages of a failed gateway replace their standbys at random times within it.
+const STANDBY_JITTER_MS = 1000;
 // The others are about the membership or the application's request, so every gateway would agree.
 const RETRYABLE_CODES = [
   "unreachable",
@@ -87,6 +89,8 @@ export class GatewaySession {
   private attemptCount = 0;
   // What the active connection has received before the first record.
   private earlyMessages: GatewayMessage[] = [];
+  // What the active connection has announced before the error that ends its join.
+  private announcement?: GatewayMessage & { type: "gateways" };
   private isRemoved = false;
   private hasHadMedia = false;
   private hasWarned = false;
@@ -99,6 +103,8 @@ export class GatewaySession {
   // When the active gateway was last silent on its WebSocket.
   private signalingLossTimeMs = 0;
   private retryTimeMs = 0;
+  // Until then, only an urgent standby is opened.
+  private standbyTimeMs = 0;
   private heartbeatTimeMs = 0;
   private standbyRenewalTimeMs = 0;
   private readonly ticker = new Ticker(() => this.handleTick());
@@ -113,7 +119,7 @@ export class GatewaySession {
     private readonly host: GatewaySessionHost,
   ) {
     this.gateways = new GatewayList(joinUrls, () => this.ticker.nowMs);
-    this.joinAttempts = new JoinAttempts(this.gateways);
+    this.joinAttempts = new JoinAttempts(this.gateways, () => this.ticker.nowMs);
     this.connectionHost = {
       ...host,
       getTimeMs: () => this.ticker.nowMs,
@@ -174,6 +180,13 @@ export class GatewaySession {
 
   private get urls(): string[] {
     return this.gateways.listUrls();
+  }
+
+  /** Whether the call's media depends on the next connection. */
+  private isUrgent(): boolean {
+    const isLeaving =
+      this.isDraining || this.targetUrl !== undefined || this.isolation.isOngoing(this.ticker.nowMs);
+    return !this.active || this.policy.suspicionTimeMs !== undefined || isLeaving;
   }
 
   private closeStandby(): void {
@@ -291,7 +304,10 @@ export class GatewaySession {
     const { active, record } = this;
     if (this.isClosed || this.ticker.nowMs < this.retryTimeMs || (active && this.standby)) return;
     const isSuspect = this.policy.suspicionTimeMs !== undefined;
-    const url = this.urls.find((other) => isSuspect || other !== active?.url);
+    if (!this.isUrgent() && this.ticker.nowMs < this.standbyTimeMs) return;
+    const url = this.gateways
+      .listAvailableUrls(this.isUrgent())
+      .find((other) => isSuspect || other !== active?.url);
     if (url === undefined) return;
     if (!active) {
       const request = this.createJoinRequest();
@@ -306,7 +322,8 @@ export class GatewaySession {
 
   private openStandby(url: string, record: string): void {
     this.standbyRenewalTimeMs = this.ticker.nowMs + STANDBY_RENEWAL_INTERVAL_MS;
-    const connection = this.createConnection(url, { type: "standby", record });
+    const request = { type: "standby", record, urgent: this.isUrgent() } as const;
+    const connection = this.createConnection(url, request);
     if (connection instanceof ListcastError) this.scheduleRetry();
     else this.standby = connection;
   }
@@ -338,6 +355,7 @@ export class GatewaySession {
       this.adoptRecord(message.record);
       for (const early of this.earlyMessages.splice(0)) this.handleMessage(connection, early);
     } else if (!this.record && message.type === "gateways") {
+      this.announcement = message;
       this.gateways.adoptSites(connection.url, message.gateway, message.gateways);
     } else if (!this.record) {
       // Until the record arrives, a failure leads to another join, and so to another member id.
@@ -393,6 +411,15 @@ export class GatewaySession {
   private handleFailure(connection: GatewayConnection, error: ListcastError): void {
     if (GATEWAY_CODES.includes(error.code)) this.gateways.demoteGateway(connection.url);
     else this.gateways.addFailure(connection.url);
+    const { url, retryDelayMs } = connection;
+    if (retryDelayMs !== undefined) {
+      this.gateways.postponeGateway(url, retryDelayMs, connection === this.active || this.isUrgent());
+      const { announcement } = this;
+      if (announcement && !this.record)
+        this.gateways.addGateways(url, announcement.gateway, announcement.gateways);
+    }
+    this.announcement = undefined;
+    if (this.record) this.standbyTimeMs = this.ticker.nowMs + STANDBY_JITTER_MS * Math.random();
     if (connection === this.active) {
       // The standby's failures must not delay the replacement of a connection that has worked.
       if (connection.isJoined && connection.liveness.isEstablished) this.failureCount = 0;
@@ -417,7 +444,8 @@ export class GatewaySession {
     if (!this.record) {
       this.abandonedJoin = active?.openJoin ?? this.abandonedJoin;
       const progress = active?.isJoined ? "saved" : active?.hasSentRequest ? "sent" : "none";
-      if (joinAttempts.addFailure(url, error, progress) && isRetryable)
+      const mayRetry = active?.retryDelayMs !== undefined;
+      if (joinAttempts.addFailure(url, error, progress, mayRetry) && isRetryable)
         return this.openConnections();
       return this.host.handleEnd(joinAttempts.describeOutcome(error));
     }

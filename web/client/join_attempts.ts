@@ -7,26 +7,41 @@ const INCONCLUSIVE_CODES = ["outcome_unknown", "unreachable", "internal_error"];
 const CONCLUSIVE_CODES = ["removed", "replaced", "negotiation_failed"];
 // If the gateways of so many sites reach no directory majority, there is none.
 const MAX_SITE_COUNT_WITHOUT_DIRECTORY = 3;
+// Of a join that gateways have refused for their load.
+const RETRY_TIMEOUT_MS = 30_000;
 
-/** The failed attempts of one `connect`. Each gateway gets one. */
+/** The failed attempts of one `connect`. Each gateway gets one, and a full one more. */
 export class JoinAttempts {
   /** The failure of an attempt that may have taken effect. */
   unresolvedError?: ListcastError;
   private readonly sitesWithoutDirectory = new Set<string>();
+  private retryDeadlineMs = Infinity;
 
-  constructor(private readonly gateways: GatewayList) {}
+  constructor(
+    private readonly gateways: GatewayList,
+    private readonly getTimeMs: () => number,
+  ) {}
 
-  /** Returns whether another gateway is worth an attempt. */
-  addFailure(url: string, error: ListcastError, progress: "none" | "sent" | "saved"): boolean {
+  /** Returns whether another attempt is worthwhile. With `mayRetry`, it can be at `url`. */
+  addFailure(
+    url: string,
+    error: ListcastError,
+    progress: "none" | "sent" | "saved",
+    mayRetry: boolean,
+  ): boolean {
     if (progress === "saved" || (progress === "sent" && INCONCLUSIVE_CODES.includes(error.code)))
       this.unresolvedError = error;
     if (["directory_unavailable", "outcome_unknown"].includes(error.code)) {
       this.sitesWithoutDirectory.add(this.gateways.getSite(url));
       this.gateways.demoteSite(url);
     }
-    this.gateways.removeGateway(url);
+    const nowMs = this.getTimeMs();
+    if (mayRetry) this.retryDeadlineMs = Math.min(this.retryDeadlineMs, nowMs + RETRY_TIMEOUT_MS);
+    else this.gateways.removeGateway(url);
     return (
-      this.gateways.size > 0 && this.sitesWithoutDirectory.size < MAX_SITE_COUNT_WITHOUT_DIRECTORY
+      this.gateways.size > 0 &&
+      nowMs < this.retryDeadlineMs &&
+      this.sitesWithoutDirectory.size < MAX_SITE_COUNT_WITHOUT_DIRECTORY
     );
   }
 

@@ -101,7 +101,7 @@ export type GatewayMessage =
   | { type: "messages"; messages: IncomingMessage[] }
   | { type: "receipts"; receipts: Receipt[] }
   | { type: "resumption"; record: string }
-  | { type: "error"; code: string; message: string; fatal: boolean; request?: string };
+  | { type: "error"; code: string; message: string; fatal: boolean; request?: string; retry_after_ms?: number };
 
 export interface JoinParameters {
   token: string;
@@ -112,7 +112,8 @@ export interface JoinParameters {
 
 export type BrowserMessage =
   | ({ type: "join" | "cancel_join" } & JoinParameters)
-  | { type: "standby" | "probe"; record: string }
+  | { type: "standby"; record: string; urgent?: boolean }
+  | { type: "probe"; record: string }
   | { type: "resume" | "leave"; record?: string; attempt: number }
   | {
       type: "offer";

@@ -19,6 +19,8 @@ export class FakeGateway implements SocketPeer {
   link: SocketPeer["link"] = "up";
   /** Without a directory, a join gets this error, and a leave only heartbeats. */
   directoryError?: "directory_unavailable" | "outcome_unknown";
+  /** The requests that get `gateway_full`, with a retry time of 2 s. */
+  refusedRequests: ("join" | "standby" | "urgent")[] = [];
   dropsMedia = false;
   isIsolated = false;
   isPartitioned = false;
@@ -62,7 +64,12 @@ export class FakeGateway implements SocketPeer {
     this.receivedMessages.push(message);
     if (["join", "resume", "leave", "cancel_join"].includes(message.type))
       this.activeSocket = socket;
-    if (message.type === "offer") {
+    const request = message.type === "standby" && message.urgent ? "urgent" : message.type;
+    if (this.refusedRequests.some((refused) => refused === request)) {
+      if (request === "join") this.sendGateways();
+      const error = { code: "gateway_full", message: "full", fatal: true, retry_after_ms: 2000 };
+      socket.deliverMessage({ type: "error", ...error });
+    } else if (message.type === "offer") {
       socket.deliverMessage({ type: "answer", sdp: "" });
     } else if (message.type === "state") {
       socket.deliverMessage({ type: "state_applied", version: message.version });
