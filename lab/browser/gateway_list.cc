@@ -95,8 +95,8 @@ void GatewayList::adopt_gateways(const nlohmann::json& message, Random& random) 
         gateway.at("url"), gateway.at("site")};
   }
   std::ranges::shuffle(entries_, random);
-  std::ranges::stable_partition(
-      entries_, [&](const GatewayEntry& entry) { return entry.site == sender.site; });
+  std::stable_partition(entries_.begin(), entries_.end(),
+                        [&](const GatewayEntry& entry) { return entry.site == sender.site; });
   entries_.push_back(sender);
 }
 

@@ -68,7 +68,8 @@ Bytes read_transaction_id(ByteView message) {
   return {id.begin(), id.end()};
 }
 
-// Returns the receiver estimated maximum bit rate (REMB) in a valid compound RTCP packet.
+}  // namespace
+
 std::optional<uint64_t> find_bit_rate(ByteView datagram) {
   constexpr uint16_t kApplicationFeedbackHeader = 0x8fce;
   constexpr int kMantissaBitCount = 18;
@@ -82,8 +83,6 @@ std::optional<uint64_t> find_bit_rate(ByteView datagram) {
   }
   return {};
 }
-
-}  // namespace
 
 PeerConnection::PeerConnection(DatagramSink& sink, MediaListener& listener, Random& random)
     : sink_(sink),

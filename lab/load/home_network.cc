@@ -56,7 +56,8 @@ HomeNetwork::Mapping* HomeNetwork::find_mapping(uint16_t local_port) {
 }
 
 uint16_t HomeNetwork::open_port() {
-  mappings_.erase(std::ranges::remove(mappings_, -1, &Mapping::descriptor).begin(),
+  mappings_.erase(std::remove_if(mappings_.begin(), mappings_.end(),
+                                 [](const Mapping& mapping) { return mapping.descriptor < 0; }),
                   mappings_.end());
   add_mapping(++last_local_port_);
   return last_local_port_;

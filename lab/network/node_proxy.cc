@@ -21,10 +21,7 @@ class NodeProxy::Worker final : public EmulatorThread {
 
 NodeProxy::NodeProxy(Platform& platform, const ClusterLayout& layout, size_t thread_count,
                      uint64_t seed)
-    : layout_(layout),
-      links_(layout),
-      gateways_by_port_(UINT16_MAX + 1),
-      gateway_nats_(layout.nodes.size()) {
+    : links_(layout), gateways_by_port_(UINT16_MAX + 1), gateway_nats_(layout.nodes.size()) {
   for (size_t i = 0; i < thread_count; ++i) {
     threads_.push_back(std::make_unique<Worker>(platform, *this, emulation::FastRandom(~seed, i)));
   }

@@ -41,7 +41,6 @@ class NodeProxy {
 
   void forward_datagram(Worker& thread, const ReceivedDatagram& received);
 
-  const ClusterLayout& layout_;
   std::vector<Port> ports_;
   absl::flat_hash_map<SocketAddress, uint32_t> port_by_source_;
   NodeLinks links_;

@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -14,21 +15,30 @@ MEMBER_COUNT = 3
 AUDIO_PACKETS_PER_SECOND = 50 * MEMBER_COUNT * (MEMBER_COUNT - 1)
 
 
-@pytest.mark.usefixtures("namespace")
-@pytest.mark.parametrize("forwarder", ["listcast", "gateway", "janus-webrtc"])
-def test_trial_delivers_verified_audio_and_video(forwarder: str, tmp_path: Path) -> None:
-    if forwarder == "janus-webrtc" and shutil.which("janus") is None:
-        pytest.skip("only `make bench-webrtc` installs Janus")
+def run_benchmark(arguments: str, directory: Path) -> Any:
     cpus = ",".join(map(str, sorted(os.sched_getaffinity(0))[-4:]))
-    arguments = f"trial --forwarder {forwarder} --call-sizes {MEMBER_COUNT} --calls 1 --duration 3"
-    # The exit code is 1 if the trial misses the limit on delay.
+    # The exit code is 1 if a trial misses the limit on delay.
     process = subprocess.run(
         ["taskset", "-c", cpus, BUILD_DIRECTORY / "bin" / "listcast-bench", *arguments.split()],
-        env={**os.environ, "TMPDIR": str(tmp_path)},
+        env={**os.environ, "TMPDIR": str(directory)},
         stdout=subprocess.PIPE,
         timeout=120,
     )
-    result = json.loads(process.stdout)
+    return json.loads(process.stdout)
+
+
+@pytest.mark.usefixtures("namespace")
+def test_joins_have_a_cost_and_end_with_a_leave(tmp_path: Path) -> None:
+    assert run_benchmark("joins --participants 4", tmp_path)["cpu_ms_per_join"] > 0
+
+
+@pytest.mark.usefixtures("namespace")
+@pytest.mark.parametrize("forwarder", ["listcast", "gateway", "gateway-per-member", "janus-webrtc"])
+def test_trial_delivers_verified_audio_and_video(forwarder: str, tmp_path: Path) -> None:
+    if forwarder == "janus-webrtc" and shutil.which("janus") is None:
+        pytest.skip("only `make bench-webrtc` installs Janus")
+    result = run_benchmark(
+        f"trial --forwarder {forwarder} --call-sizes {MEMBER_COUNT} --calls 1 --duration 3", tmp_path)
     assert result["participant_count"] == MEMBER_COUNT
     assert result["invalid_count"] == 0
     assert result["audio_loss_percent"] < 50

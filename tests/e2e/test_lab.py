@@ -85,7 +85,15 @@ def test_summaries_give_the_counts_of_the_whole_history(tmp_path: Path) -> None:
     churn = json.loads(SCENARIO_FILE.read_text())["churn"]
     churn["events"] = [event for event in churn["events"]
                        if event["operation"] != "move_to_other_call"]
-    scenario = run_on_six_machines(tmp_path, churn=churn)
+    original = json.loads(SCENARIO_FILE.read_text())
+    browser_calls = {**original["calls"][0], "name": "browsers", "count": 2, "webrtc_share": 1,
+                     "excluded_from_churn_phases": True}
+    browser_delivery = {"metric": "delivery_ratio", "operator": "report",
+                        "filter": {"clients": "webrtc", "stream": "audio"}}
+    scenario = run_on_six_machines(
+        tmp_path, churn=churn, calls=[*original["calls"], browser_calls],
+        sites=[{**site, "gateway_count": 1, "gateways_per_machine": 1} for site in original["sites"]],
+        expect=[*original["expect"], browser_delivery])
 
     summaries = tmp_path / "summaries"
     summaries.mkdir()
@@ -94,6 +102,7 @@ def test_summaries_give_the_counts_of_the_whole_history(tmp_path: Path) -> None:
     whole, merged = (json.loads(run_lab(command, scenario, directory).stdout.splitlines()[-1])
                      for command, directory in (("check", tmp_path), ("merge", summaries)))
     assert merged["valid"] == whole["valid"]
+    assert merged["checks"][-1]["value"] > 0.5
     for actual, expected in zip(merged["checks"], whole["checks"], strict=True):
         if expected["metric"].endswith("_count"):
             assert actual == {**expected, "value": pytest.approx(expected["value"])}

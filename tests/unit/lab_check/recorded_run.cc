@@ -13,7 +13,7 @@ std::vector<history::RosterMember> make_members(const std::vector<uint32_t>& par
 
 }  // namespace
 
-RecordedRun::RecordedRun() {
+RecordedRun::RecordedRun(const std::set<uint32_t>& browsers) {
   scenario.duration_s = 30;
   scenario.sites.resize(3);
   scenario.inter_site_one_way_delay_ms.assign(3, {20, 20, 20});
@@ -26,10 +26,16 @@ RecordedRun::RecordedRun() {
     const std::string suffix = std::to_string(index);
     events.add_event(history::Node{"r" + suffix, history::NodeRole::kRelay, index});
     events.add_event(history::Node{"d" + suffix, history::NodeRole::kDirectory, index});
-    events.add_event(history::Participant{index, index, 0, index == 2});
+    events.add_event(history::Participant{index, index, 0, index == 2, browsers.contains(index)});
     events.add_event(history::Incarnation{index, index, 0});
-    events.add_event(history::RelayUse{-4 * kSecond, index, true, "r" + suffix});
-    events.add_event(history::RelayUse{-4 * kSecond, index, false, "r" + suffix});
+    if (browsers.contains(index)) {
+      events.add_event(history::Node{"g" + suffix, history::NodeRole::kGateway, index});
+      events.add_event(
+          history::GatewayUse{-4 * kSecond, index, "g" + suffix, {"r" + suffix, "r2"}});
+    } else {
+      events.add_event(history::RelayUse{-4 * kSecond, index, true, "r" + suffix});
+      events.add_event(history::RelayUse{-4 * kSecond, index, false, "r" + suffix});
+    }
     add_outcome(-4, index, add_request(-4.1, index, history::RequestKind::kJoin),
                 history::Result::kSaved, 3);
     add_roster(-4, index, 3, {0, 1, 2});

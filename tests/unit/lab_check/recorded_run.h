@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <functional>
+#include <set>
 
 #include "lab/check/checker.h"
 #include "lab/check/intervals.h"
@@ -34,7 +35,8 @@ class RecordedRun : public testing::Test {
     }
   };
 
-  RecordedRun();
+  // Participant N of `browsers` uses the gateway "gN", which prefers its own site's relay.
+  explicit RecordedRun(const std::set<uint32_t>& browsers = {});
 
   void drop_packets(uint32_t sender, uint32_t receiver, double from_s, double to_s);
   size_t add_fault(double time_s, Fault fault, history::AppliedFault target);

@@ -65,6 +65,18 @@ TEST(ScenarioTest, ParsesCallQualityKeys) {
   EXPECT_EQ(scenario.faults[13].pause_ms, 130);
 }
 
+TEST(ScenarioTest, ParsesWebRtcKeys) {
+  const Scenario scenario = load_scenario(EVERY_KEY_PATH);
+  EXPECT_EQ(scenario.sites[0].gateway_count, 3U);
+  EXPECT_EQ(scenario.sites[0].relays_per_machine, 1U);
+  EXPECT_EQ(scenario.sites[0].gateways_per_machine, 2U);
+  EXPECT_EQ(scenario.calls[1].webrtc_share, 0.5);
+  EXPECT_EQ(scenario.faults[14].target.type, TargetType::kGateway);
+  EXPECT_EQ(scenario.faults[15].target.type, TargetType::kGatewayLink);
+  EXPECT_EQ(scenario.faults[15].target.direction, Direction::kDown);
+  EXPECT_EQ(scenario.expect[0].filter.clients, ClientKind::kWebRtc);
+}
+
 TEST(ScenarioTest, AppliesReducedProfile) {
   const Scenario scenario = load_scenario(EVERY_KEY_PATH, true);
   EXPECT_EQ(scenario.calls[0].count, 4U);
@@ -108,6 +120,14 @@ TEST(ScenarioTest, NamesBadValueAndItsPath) {
       {"/calls/1/home_site", "mars", "unknown value \"mars\""},
       {"/sites/1/name", "a", "duplicate name \"a\""},
       {"/churn/events/0/remaining_source_count", 1, "exactly one of"},
+      {"/calls/1/webrtc_share", 1.5, "calls[1].webrtc_share"},
+      {"/sites/0/gateway_count", 0, "need a site with a gateway_count"},
+      {"/sites/0/gateways_per_machine", 0, "sites[0].gateways_per_machine"},
+      {"/media/full/video/max_packet_bytes", 1201, "packets of 1201 bytes"},
+      {"/faults/14/target/site", "b", "site \"b\" has no gateway"},
+      {"/faults/15/target/direction", "up", "site \"b\" has no gateway"},
+      {"/faults/15/target/direction", nullptr, "missing key \"direction\""},
+      {"/expect/0/filter/clients", "browser", "unknown value \"browser\""},
       {"/duration_s", "long", "duration_s: expected a number"}};
   for (const auto& [pointer, value, message] : cases) {
     EXPECT_THAT(get_error(pointer, value), HasSubstr(message));

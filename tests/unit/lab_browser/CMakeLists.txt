@@ -1,0 +1,1 @@
+listcast_add_unit_test(lab_browser listcast_lab_browser)
