@@ -87,6 +87,8 @@ void GatewayConnection::apply_message(json& message) {
     open_join = nullptr;
   } else if (type == "error") {
     if (message.at("fatal")) open_join = nullptr;
+    if (message.contains("retry_after_ms"))
+      retry_delay = message["retry_after_ms"].get<int64_t>() * 1ms;
     if (message["request"] == "offer" || message["request"] == "state") message["fatal"] = true;
   } else if (type == "joined") {
     is_joined = true;

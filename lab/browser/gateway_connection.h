@@ -93,6 +93,8 @@ class GatewayConnection final : private MediaListener {
   bool has_sent_request = false;
   // The join that was sent, until the gateway has issued a record or has ended it. Otherwise null.
   nlohmann::json open_join;
+  // How long to wait before another request, if the gateway has refused this one for its load.
+  std::optional<Duration> retry_delay;
 };
 
 }  // namespace listcast::browser

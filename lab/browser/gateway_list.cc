@@ -23,6 +23,22 @@ std::vector<std::string> list_entry_urls(const std::vector<GatewayEntry>& entrie
   return urls;
 }
 
+// Returns the other gateways of the sender's site, then those of other sites, each in random order,
+// and then the sender.
+std::vector<GatewayEntry> rank_gateways(const nlohmann::json& message, Random& random) {
+  GatewayEntry sender;
+  std::vector<GatewayEntry> entries;
+  for (const nlohmann::json& gateway : message.at("gateways")) {
+    (gateway.at("name") == message.at("gateway") ? sender : entries.emplace_back()) = {
+        gateway.at("url"), gateway.at("site")};
+  }
+  std::ranges::shuffle(entries, random);
+  std::ranges::stable_sort(entries, {},
+                           [&](const GatewayEntry& entry) { return entry.site != sender.site; });
+  entries.push_back(sender);
+  return entries;
+}
+
 }  // namespace
 
 std::vector<std::string> interleave_sites(const std::vector<GatewayEntry>& gateways) {
@@ -52,6 +68,16 @@ std::vector<std::string> GatewayList::list_urls(TimePoint now) const {
   return list_entry_urls(rank_entries(now));
 }
 
+std::vector<std::string> GatewayList::list_available_urls(TimePoint now, bool is_urgent) const {
+  std::vector<std::string> urls = list_urls(now);
+  std::erase_if(urls, [&](const std::string& url) {
+    const auto retry = retries_.find(url);
+    return retry != retries_.end() && now < retry->second.time &&
+           (!is_urgent || retry->second.was_urgent);
+  });
+  return urls;
+}
+
 std::vector<std::string> GatewayList::list_urls_across_sites(TimePoint now) const {
   return interleave_sites(rank_entries(now));
 }
@@ -76,6 +102,7 @@ void GatewayList::add_failure(TimePoint now, const std::string& url) {
 }
 
 void GatewayList::remove_gateway(const std::string& url) {
+  removed_urls_.insert(url);
   std::erase_if(entries_, [&](const GatewayEntry& entry) { return entry.url == url; });
 }
 
@@ -87,17 +114,17 @@ void GatewayList::adopt_sites(const nlohmann::json& message) {
   }
 }
 
-void GatewayList::adopt_gateways(const nlohmann::json& message, Random& random) {
-  GatewayEntry sender;
-  entries_.clear();
-  for (const nlohmann::json& gateway : message.at("gateways")) {
-    (gateway.at("name") == message.at("gateway") ? sender : entries_.emplace_back()) = {
-        gateway.at("url"), gateway.at("site")};
+void GatewayList::add_gateways(const nlohmann::json& message, Random& random) {
+  for (const GatewayEntry& entry : rank_gateways(message, random)) {
+    if (removed_urls_.contains(entry.url) ||
+        std::ranges::count(entries_, entry.url, &GatewayEntry::url) > 0)
+      continue;
+    entries_.push_back(entry);
   }
-  std::ranges::shuffle(entries_, random);
-  std::stable_partition(entries_.begin(), entries_.end(),
-                        [&](const GatewayEntry& entry) { return entry.site == sender.site; });
-  entries_.push_back(sender);
+}
+
+void GatewayList::adopt_gateways(const nlohmann::json& message, Random& random) {
+  entries_ = rank_gateways(message, random);
 }
 
 }  // namespace listcast::browser

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <nlohmann/json_fwd.hpp>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,8 @@ class GatewayList {
   size_t get_size() const { return entries_.size(); }
   // Returns the best first.
   std::vector<std::string> list_urls(TimePoint now) const;
+  // The same without the gateways that have asked for a later retry.
+  std::vector<std::string> list_available_urls(TimePoint now, bool is_urgent) const;
   std::vector<std::string> list_urls_across_sites(TimePoint now) const;
   std::string get_site(const std::string& url) const;
 
@@ -36,20 +39,32 @@ class GatewayList {
   void demote_site(TimePoint now, const std::string& url);
   // For a failure that the gateway's site may share.
   void add_failure(TimePoint now, const std::string& url);
+  // A gateway without room for a standby may have room for an urgent request.
+  void postpone_gateway(const std::string& url, TimePoint retry_time, bool was_urgent) {
+    retries_[url] = {retry_time, was_urgent};
+  }
   void remove_gateway(const std::string& url);
 
-  // Both take a `joined` or `gateways` message. The first learns the sites of the known URLs. The
-  // second replaces the list, and prefers the sender's site, in random order.
+  // These take a `joined` or `gateways` message. The first learns the sites of the known URLs. The
+  // second appends the untried gateways, and the third replaces the list.
   void adopt_sites(const nlohmann::json& message);
+  void add_gateways(const nlohmann::json& message, Random& random);
   void adopt_gateways(const nlohmann::json& message, Random& random);
 
  private:
+  struct Retry {
+    TimePoint time;
+    bool was_urgent = false;
+  };
+
   std::vector<GatewayEntry> rank_entries(TimePoint now) const;
 
   // In the order of preference.
   std::vector<GatewayEntry> entries_;
   std::map<std::string, TimePoint> gateway_failure_times_;
   std::map<std::string, TimePoint> site_failure_times_;
+  std::map<std::string, Retry> retries_;
+  std::set<std::string> removed_urls_;
 };
 
 }  // namespace listcast::browser

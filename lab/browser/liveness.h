@@ -49,7 +49,8 @@ class FailoverPolicy {
 // A period in which the session's gateways reach no other member.
 class Isolation {
  public:
-  bool is_move_due(TimePoint now) const { return now < end_time_ && now >= move_time_; }
+  bool is_ongoing(TimePoint now) const { return now < end_time_; }
+  bool is_move_due(TimePoint now) const { return is_ongoing(now) && now >= move_time_; }
   void add_report(TimePoint now);
   void handle_move() { move_time_ = kNever; }
 

@@ -19,6 +19,9 @@ constexpr Duration kStandbyRenewalInterval = 20s;
 constexpr Duration kMinRetryInterval = 250ms;
 constexpr Duration kMaxRetryInterval = 1s;
 constexpr Duration kMaxStandbyRetryInterval = 8s;
+// The pages of a failed gateway replace their standbys at random times within it.
+constexpr Duration kStandbyJitter = 1s;
+constexpr Duration kJoinRetryTimeout = 30s;
 constexpr size_t kMaxSiteCountWithoutDirectory = 3;
 
 bool is_among(std::string_view code, Codes codes) {
@@ -118,6 +121,11 @@ TimePoint Session::get_next_deadline() const {
                    standby_ ? standby_->media.get_next_deadline() : kNever});
 }
 
+bool Session::is_urgent() const {
+  return !active_ || policy_.is_suspecting() || is_draining_ || !target_url_.empty() ||
+         isolation_.is_ongoing(tick_time_);
+}
+
 json Session::create_join_request() {
   if (record_.empty()) return {{"type", "join"}, {"token", options_.token}};
   return {{"type", "resume"}, {"record", record_}, {"attempt", ++attempt_count_}};
@@ -163,6 +171,7 @@ void Session::handle_message(const json& message) {
       handle_message(early_message);
     }
   } else if (record_.empty() && type == "gateways") {
+    announcement_ = message;
     gateways_.adopt_sites(message);
   } else if (record_.empty()) {
     // Until the record arrives, a failure leads to another join, and so to another member id.
@@ -285,7 +294,8 @@ void Session::open_connections() {
   if (has_ended_ || tick_time_ < retry_time_ || (active_ && standby_)) return;
   const bool is_suspect = policy_.is_suspecting();
   if (active_ && (record_.empty() || (!active_->is_joined && !is_suspect))) return;
-  for (const std::string& url : gateways_.list_urls(tick_time_)) {
+  if (!is_urgent() && tick_time_ < standby_time_) return;
+  for (const std::string& url : gateways_.list_available_urls(tick_time_, is_urgent())) {
     if (active_ && url == active_->url && !is_suspect) continue;
     if (active_) return open_standby(url);
     const json request = create_join_request();
@@ -296,15 +306,16 @@ void Session::open_connections() {
 void Session::open_standby(const std::string& url) {
   standby_renewal_time_ = tick_time_ + kStandbyRenewalInterval;
   standby_.reset();
-  standby_ = create_connection(url, {{"type", "standby"}, {"record", record_}});
+  standby_ =
+      create_connection(url, {{"type", "standby"}, {"record", record_}, {"urgent", is_urgent()}});
 }
 
 void Session::schedule_retry() {
-  const bool is_urgent = !active_ || policy_.is_suspecting();
-  const Duration delay =
-      from_seconds(std::min(std::ldexp(to_seconds(kMinRetryInterval),
-                                       static_cast<int>(failure_count_ / gateways_.get_size() / 2)),
-                            to_seconds(is_urgent ? kMaxRetryInterval : kMaxStandbyRetryInterval)));
+  const bool is_interrupted = !active_ || policy_.is_suspecting();
+  const Duration delay = from_seconds(
+      std::min(std::ldexp(to_seconds(kMinRetryInterval),
+                          static_cast<int>(failure_count_ / gateways_.get_size() / 2)),
+               to_seconds(is_interrupted ? kMaxRetryInterval : kMaxStandbyRetryInterval)));
   retry_time_ = tick_time_ + page_.random.draw_duration(delay / 2, delay * 3 / 2);
 }
 
@@ -318,6 +329,13 @@ void Session::fail_connection(Connection& connection, const std::string& code) {
   } else {
     gateways_.add_failure(tick_time_, failed->url);
   }
+  if (failed->retry_delay) {
+    gateways_.postpone_gateway(failed->url, tick_time_ + *failed->retry_delay, is_urgent());
+    if (!announcement_.is_null() && record_.empty())
+      gateways_.add_gateways(announcement_, page_.random);
+  }
+  announcement_ = nullptr;
+  if (!record_.empty()) standby_time_ = tick_time_ + page_.random.draw_duration(0s, kStandbyJitter);
   target_url_.clear();
   if (!was_active) {
     ++failure_count_;
@@ -336,7 +354,7 @@ void Session::fail_connection(Connection& connection, const std::string& code) {
   replace_active_connection(code);
 }
 
-// Each gateway gets one attempt.
+// Each gateway gets one attempt, and a full one more.
 void Session::handle_failed_join(const GatewayConnection& connection, const std::string& code) {
   if (!connection.open_join.is_null()) abandoned_join_ = connection.open_join;
   is_join_unresolved_ |= connection.is_joined ||
@@ -346,8 +364,12 @@ void Session::handle_failed_join(const GatewayConnection& connection, const std:
     sites_without_directory_.insert(gateways_.get_site(connection.url));
     gateways_.demote_site(tick_time_, connection.url);
   }
-  gateways_.remove_gateway(connection.url);
-  if (is_retryable(code) && gateways_.get_size() > 0 &&
+  if (connection.retry_delay) {
+    join_deadline_ = std::min(join_deadline_, tick_time_ + kJoinRetryTimeout);
+  } else {
+    gateways_.remove_gateway(connection.url);
+  }
+  if (is_retryable(code) && tick_time_ < join_deadline_ && gateways_.get_size() > 0 &&
       sites_without_directory_.size() < kMaxSiteCountWithoutDirectory) {
     return open_connections();
   }

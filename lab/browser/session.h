@@ -66,6 +66,8 @@ class Session {
  private:
   using Connection = std::unique_ptr<GatewayConnection>;
 
+  // Whether the call's media depends on the next connection.
+  bool is_urgent() const;
   nlohmann::json create_join_request();
   nlohmann::json create_leave_request();
   Connection create_connection(const std::string& url, nlohmann::json request);
@@ -102,6 +104,8 @@ class Session {
   // When media last flowed, or else when the session joined.
   TimePoint media_time_;
   TimePoint retry_time_;
+  // Until then, only an urgent standby is opened.
+  TimePoint standby_time_;
   TimePoint heartbeat_time_;
   TimePoint standby_renewal_time_;
 
@@ -121,6 +125,10 @@ class Session {
   bool has_reported_join_ = false;
   // What the active connection has received before the first record.
   std::vector<nlohmann::json> early_messages_;
+  // The `gateways` message before the error that ends a join, or null.
+  nlohmann::json announcement_;
+  // Of a join that gateways have refused for their load.
+  TimePoint join_deadline_ = kNever;
   // The latest join whose connection has failed before the gateway's final answer, or null.
   nlohmann::json abandoned_join_;
   // Whether a failed join may have taken effect.
