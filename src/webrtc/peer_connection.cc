@@ -11,6 +11,9 @@ constexpr uint32_t kFeedbackSsrc = 2;
 constexpr std::string_view kFeedbackName = "gateway";
 constexpr Duration kFeedbackInterval = 50ms;
 constexpr Duration kReportInterval = 500ms;
+// Older audio is too late to play, and its browser may have sent newer audio through another
+// gateway.
+constexpr Duration kMaxAudioReadDelay = 400ms;
 // Browsers keep a bit rate in 32 bits.
 constexpr uint64_t kMaxBitRate = 1'000'000'000;
 
@@ -149,7 +152,11 @@ void PeerConnection::handle_rtp(TimePoint arrival_time, const rtp::Packet& packe
   learn_stream_name(packet);
   const std::optional<LayerId> layer = find_layer(packet.ssrc);
   if (layer) update_activity(*layer, packet);
-  if (layer && layer->get_stream().handle_packet(now_, packet)) {
+  if (layer && now_ - arrival_time > kMaxAudioReadDelay &&
+      layer->receiver->section.formats.front().codec->kind == TrackKind::kAudio) {
+    ++counters_.overload_drop_count;
+    ++downlink_.get_drop_counts().overload_count;
+  } else if (layer && layer->get_stream().handle_packet(now_, packet)) {
     request_time_ = std::min(request_time_, layer->get_stream().get_next_deadline());
   } else if (!packet.payload.empty()) {
     ++counters_.unknown_stream_count;

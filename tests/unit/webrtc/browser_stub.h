@@ -59,7 +59,7 @@ class BrowserStub : public PeerConnection::Handler {
     const size_t size = packet.size();
     packet.resize(size + kMaxSrtpTrailerSize);
     packet.resize(srtp_.value().protect_packet(packet.data(), size));
-    return connection.handle_datagram(now, now, packet);
+    return connection.handle_datagram(now, now - read_delay, packet);
   }
 
   // Runs the connection's timers, and returns the packets that SRTP accepts. `is_lost` is called
@@ -101,6 +101,7 @@ class BrowserStub : public PeerConnection::Handler {
   Counters counters;
   PeerConnection connection{{}, std::bind_front(&BrowserStub::store_batch, this), *this, counters};
   std::vector<Bytes> track_payloads;
+  Duration read_delay{};
   bool is_muted = false;
   int keyframe_request_count = 0;
   int layer_change_count = 0;

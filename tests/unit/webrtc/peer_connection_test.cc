@@ -241,6 +241,18 @@ TEST_F(PeerConnectionTest, RedRestoresLostUplinkAudioWithoutDelay) {
   }
 }
 
+// The browser may have moved during the stall, and its receivers have then heard later audio.
+TEST_F(PeerConnectionTest, AudioThatHasWaitedOutAStallIsDroppedAndCounted) {
+  start_publishing({&opus, 111});
+  for (uint16_t index = 0; index < 50; ++index) {
+    read_delay = (50 - index) * 20ms;
+    send_media({false, 111, index, index * 960U, 1, {}, {}, Bytes(1)});
+  }
+  ASSERT_EQ(track_payloads.size(), 20);
+  EXPECT_EQ(parse_media(track_payloads.front()).sequence, 30);
+  EXPECT_EQ(counters.overload_drop_count, 30);
+}
+
 TEST_F(PeerConnectionTest, MutedAudioLeavesNoSequenceGap) {
   start_publishing({&opus, 111});
   for (uint16_t index = 0; index < 500; ++index, now += 20ms) {
