@@ -11,7 +11,7 @@ class PeerTransport : public Transport {
       : options(std::move(transport_options)), port_(options.open_port()) {}
 
   browser::PeerConnection& add_connection() {
-    return connections.emplace_back(*port_, options.listener, random_);
+    return connections.emplace_back(*port_, options.listener, random_, kAudioSsrc);
   }
 
   bool is_ready() const override { return connections.back().is_connected(); }
@@ -33,6 +33,9 @@ class PeerTransport : public Transport {
   std::deque<browser::PeerConnection> connections;
 
  private:
+  // mediasoup_server.mjs expects it.
+  static constexpr uint32_t kAudioSsrc = 10;
+
   std::unique_ptr<browser::UdpPort> port_;
   SystemRandom random_;
 };

@@ -7,6 +7,8 @@ using nlohmann::json;
 
 // For this long, a change of the receivers waits for the pending answer.
 constexpr Duration kAnswerTimeout = 1s;
+// Above the SSRC of the feedback.
+constexpr uint32_t kMinSsrc = 2;
 // Indexed by is_video.
 constexpr std::array<const char*, 2> kLabels{"microphone", "camera"};
 
@@ -27,7 +29,7 @@ GatewayConnection::GatewayConnection(Page& page, const Room& room, const TimePoi
       websocket_(page.network.open_websocket(gateway_url)),
       port_(page.network.open_udp_port()),
       url(std::move(gateway_url)),
-      media(*port_, *this, page.random),
+      media(*port_, *this, page.random, kMinSsrc + page.random.draw_below(INT32_MAX)),
       liveness(tick_time) {}
 
 void GatewayConnection::activate_connection(json request) {

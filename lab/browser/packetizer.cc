@@ -33,7 +33,7 @@ rtp::Packet Packetizer::packetize_media(TimePoint now, const MediaPacket& media)
   return {.has_marker = media.is_video && media.is_end_of_frame,
           .payload_type = codec.payload_type,
           .sequence = ++sequence_,
-          .timestamp = static_cast<uint32_t>(timestamp_),
+          .timestamp = static_cast<uint32_t>(timestamp_ + timestamp_offset_),
           .ssrc = ssrc_,
           .payload = payload_};
 }

@@ -1,7 +1,7 @@
 // Encoded media as the payloads of Opus and VP8 RTP packets.
 #pragma once
 
-#include "base/time.h"
+#include "base/random.h"
 #include "rtp/codec.h"
 #include "rtp/packet.h"
 
@@ -41,6 +41,9 @@ constexpr size_t get_payload_header_size(bool is_video) {
 class Packetizer {
  public:
   explicit Packetizer(uint32_t ssrc) : ssrc_(ssrc) {}
+  // Starts at a random sequence number and timestamp, as a browser does.
+  Packetizer(uint32_t ssrc, Random& random)
+      : ssrc_(ssrc), sequence_(random.draw_below(INT16_MAX)), timestamp_offset_(random()) {}
 
   // The payload of the result is valid until the next call.
   rtp::Packet packetize_media(TimePoint now, const MediaPacket& media);
@@ -49,6 +52,7 @@ class Packetizer {
   uint32_t ssrc_;
   uint16_t sequence_ = 0;
   uint16_t picture_id_ = 0;
+  uint32_t timestamp_offset_ = 0;
   // Does not wrap.
   int64_t timestamp_ = 0;
   Bytes payload_;

@@ -22,8 +22,7 @@ constexpr size_t kHistorySize = 200;
 constexpr size_t kMaxPendingCheckCount = 64;
 constexpr size_t kMaxRedPayloadSize = 1200;
 constexpr uint32_t kFeedbackSsrc = 1;
-// Indexed by is_video. Retransmissions use the next SSRC.
-constexpr std::array<uint32_t, 2> kSendSsrcs{10, 20};
+constexpr uint32_t kVideoSsrcOffset = 10;
 constexpr uint8_t kRtxPayloadType = 97;
 constexpr uint8_t kRedPayloadType = 63;
 constexpr webrtc::ExtensionIds kExtensionIds{.mid = 4, .transport_sequence = 3, .audio_level = 1};
@@ -84,7 +83,8 @@ std::optional<uint64_t> find_bit_rate(ByteView datagram) {
   return {};
 }
 
-PeerConnection::PeerConnection(DatagramSink& sink, MediaListener& listener, Random& random)
+PeerConnection::PeerConnection(DatagramSink& sink, MediaListener& listener, Random& random,
+                               uint32_t audio_ssrc)
     : sink_(sink),
       listener_(listener),
       random_(random),
@@ -95,8 +95,9 @@ PeerConnection::PeerConnection(DatagramSink& sink, MediaListener& listener, Rand
             sink_.send_datagram_batch(server_address_.value(), batch, datagram_size);
           },
           counters_, webrtc::DtlsRole::kClient),
-      senders_{{{Packetizer(kSendSsrcs[0]), {kSendSsrcs[0]}},
-                {Packetizer(kSendSsrcs[1]), {kSendSsrcs[1]}}}} {}
+      senders_{
+          {{Packetizer(audio_ssrc, random), {audio_ssrc}},
+           {Packetizer(audio_ssrc + kVideoSsrcOffset, random), {audio_ssrc + kVideoSsrcOffset}}}} {}
 
 std::string PeerConnection::create_offer(std::span<const TrackKind> receive_kinds) {
   std::vector<TrackKind> kinds{TrackKind::kAudio, TrackKind::kVideo};
@@ -126,7 +127,7 @@ std::string PeerConnection::create_answer(const std::string& offer) {
 std::string PeerConnection::format_description(const webrtc::Offer& sections, size_t send_count) {
   std::vector<webrtc::SectionAnswer> directions(sections.sections.size(), {.is_receiving = true});
   for (size_t index = 0; index < send_count; ++index) {
-    directions[index] = {.send_ssrc = kSendSsrcs[index], .stream_id = kCanonicalName};
+    directions[index] = {.send_ssrc = senders_[index].report.ssrc, .stream_id = kCanonicalName};
   }
   std::string text;
   for (const std::string& line : split_lines(webrtc::format_answer(
@@ -290,7 +291,7 @@ void PeerConnection::handle_rtcp(TimePoint now, const rtp::RtcpContent& content)
   }
   if (!content.keyframe_request_ssrcs.empty()) listener_.handle_keyframe_request();
   for (const auto& [ssrc, sequence] : content.missing_packets) {
-    if (ssrc == kSendSsrcs[1]) retransmit_packet(sequence);
+    if (ssrc == senders_[1].report.ssrc) retransmit_packet(sequence);
   }
 }
 

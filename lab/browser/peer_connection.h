@@ -37,8 +37,9 @@ class PeerConnection {
   // The mids of the streams that it sends, indexed by is_video.
   static constexpr std::array<const char*, 2> kSendMids{"0", "1"};
 
-  // The arguments outlive the connection.
-  PeerConnection(DatagramSink& sink, MediaListener& listener, Random& random);
+  // The references outlive the connection. Its video has the SSRC `audio_ssrc` + 10, and the
+  // retransmissions have the next one.
+  PeerConnection(DatagramSink& sink, MediaListener& listener, Random& random, uint32_t audio_ssrc);
   PeerConnection(const PeerConnection&) = delete;
   PeerConnection& operator=(const PeerConnection&) = delete;
 

@@ -37,8 +37,8 @@ def test_joins_have_a_cost_and_end_with_a_leave(tmp_path: Path) -> None:
 def test_trial_delivers_verified_audio_and_video(forwarder: str, tmp_path: Path) -> None:
     if forwarder == "janus-webrtc" and shutil.which("janus") is None:
         pytest.skip("only `make bench-webrtc` installs Janus")
-    result = run_benchmark(
-        f"trial --forwarder {forwarder} --call-sizes {MEMBER_COUNT} --calls 1 --duration 3", tmp_path)
+    arguments = f"trial --forwarder {forwarder} --call-sizes {MEMBER_COUNT} --calls 1 --duration 3"
+    result = run_benchmark(arguments, tmp_path)
     assert result["participant_count"] == MEMBER_COUNT
     assert result["invalid_count"] == 0
     assert result["audio_loss_percent"] < 50

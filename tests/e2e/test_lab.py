@@ -92,7 +92,8 @@ def test_summaries_give_the_counts_of_the_whole_history(tmp_path: Path) -> None:
                         "filter": {"clients": "webrtc", "stream": "audio"}}
     scenario = run_on_six_machines(
         tmp_path, churn=churn, calls=[*original["calls"], browser_calls],
-        sites=[{**site, "gateway_count": 1, "gateways_per_machine": 1} for site in original["sites"]],
+        sites=[{**site, "gateway_count": 1, "gateways_per_machine": 1}
+               for site in original["sites"]],
         expect=[*original["expect"], browser_delivery])
 
     summaries = tmp_path / "summaries"

@@ -31,7 +31,8 @@ def run_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
 def test_browsers_of_a_killed_gateway_move_and_keep_their_incarnations(run_directory: Path) -> None:
     [kill] = [fault for fault in read_events(run_directory, "fault") if fault["target"]["nodes"]]
     uses = sorted(read_events(run_directory, "gateway_use"), key=lambda use: use["time_ns"])
-    before = {use["participant"]: use["gateway"] for use in uses if use["time_ns"] < kill["time_ns"]}
+    before = {use["participant"]: use["gateway"] for use in uses
+              if use["time_ns"] < kill["time_ns"]}
     moves = [use for use in uses if use["gateway"] and use["time_ns"] > kill["time_ns"]
              and before.get(use["participant"]) in kill["target"]["nodes"]]
     assert moves
