@@ -15,6 +15,7 @@
 
 #include "base/thread_instance.h"
 #include "io/clock.h"
+#include "io/udp_checksum_errors.h"
 
 namespace listcast::io {
 namespace {
@@ -384,13 +385,20 @@ std::span<const ReceivedBatch> UdpSocket::receive_batch() {
   return {buffers->batches.data(), count};
 }
 
-// The kernel has one counter for overflows and wrong checksums. Only reading empties the buffer, so
-// after an overflow either it is still full or a read has found it so.
+// The socket has one counter for overflows, memory pressure and wrong checksums. Only reading
+// empties the buffer, so after an overflow either it is still full or a read has found it so.
 ReceiveDropCounts UdpSocket::read_drop_counts() {
   const ReceiveBufferState state = read_receive_buffer();
-  const bool is_overflow = std::exchange(may_have_overflowed_, false) || state.fill > kOverflowFill;
+  bool is_overflow = std::exchange(may_have_overflowed_, false) || state.fill > kOverflowFill;
   const uint32_t count =
       state.overflow_count - std::exchange(kernel_drop_count_, state.overflow_count);
+  if (!is_overflow && count > 0) {
+    // The previous reading may already include these drops, which happened while it was taken.
+    auto& [older_count, newer_count] = checksum_error_counts_;
+    const uint64_t error_count = read_udp_checksum_error_count();
+    is_overflow =
+        std::exchange(older_count, std::exchange(newer_count, error_count)) == error_count;
+  }
   (is_overflow ? drop_counts_.overflow_count : drop_counts_.corrupt_count) += count;
   if (is_overflow && count > 0) overflow_time_ = read_clock();
   return drop_counts_;

@@ -71,9 +71,9 @@ struct ReceiveBufferState {
 
 // The batches that the kernel has dropped on receipt, cumulative.
 struct ReceiveDropCounts {
-  // While the receive buffer was filling up.
+  // While the receive buffer was filling up, or the host was short of memory for sockets.
   uint64_t overflow_count = 0;
-  // At other times, which means a wrong checksum.
+  // At other times, while the host counted wrong checksums.
   uint64_t corrupt_count = 0;
 };
 
@@ -160,6 +160,8 @@ class UdpSocket final : public DatagramSink {
   bool may_have_overflowed_ = false;
   uint32_t kernel_drop_count_ = 0;
   ReceiveDropCounts drop_counts_;
+  // The host's count at the last two drops without a full buffer, the older first.
+  std::pair<uint64_t, uint64_t> checksum_error_counts_;
   // When read_drop_counts last found an overflow.
   TimePoint overflow_time_ = TimePoint::min();
   UdpSocketStatistics statistics_;

@@ -1,4 +1,6 @@
 // What a relay learns from the kernel about the datagrams that its host drops or delays.
+#include <linux/filter.h>
+
 #include "io/clock.h"
 #include "link/format.h"
 #include "node/interface_monitor.h"
@@ -46,6 +48,20 @@ class RelaySocketTest : public testing::PrivateNetworkTest {
   std::unique_ptr<RelaySocket> socket;
   std::unique_ptr<io::UdpSocket> receiver;
 };
+
+// Memory pressure is a state of the whole machine. A socket filter's drops look the same: they are
+// in the socket's counter, with an empty buffer and no checksum error.
+TEST_F(RelaySocketTest, DropsWithoutAChecksumErrorAreTheHostsOwn) {
+  sock_filter drop_all = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog program{1, &drop_all};
+  ASSERT_EQ(setsockopt(receiver->get_descriptor(), SOL_SOCKET, SO_ATTACH_FILTER, &program,
+                       sizeof(program)),
+            0);
+  for (int index = 0; index < 3; ++index) send_datagrams(receiver->get_local_address(), 1);
+  const io::ReceiveDropCounts counts = receiver->read_drop_counts();
+  EXPECT_EQ(counts.overflow_count, 3);
+  EXPECT_EQ(counts.corrupt_count, 0);
+}
 
 TEST_F(RelaySocketTest, DatagramsForADeadHostDoNotBlockOtherPeers) {
   constexpr int kBufferSize = 8 * 1024;
