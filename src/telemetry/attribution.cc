@@ -151,7 +151,8 @@ LinkMeter Attribution::create_meter(TimePoint now, const Hop& hop) const {
   return LinkMeter(
       {drop_counts_[reason] - drop_windows_[reason].get_sum(now, kFirstSampleSeconds).lost,
        interface_receive_drop_count_ -
-           interface_receive_drops_.get_sum(now, kFirstSampleSeconds).lost});
+           interface_receive_drops_.get_sum(now, kFirstSampleSeconds).lost},
+      hop.is_client());
 }
 
 LinkIncrement Attribution::measure_link(TimePoint now, const Hop& hop, const LinkSample& sample,

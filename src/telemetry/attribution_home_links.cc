@@ -68,9 +68,7 @@ void Attribution::sample_client(TimePoint now, const Hop& hop, const LinkSample&
   // The meter of an idle session cannot tell the relay's pause from the time between its samples.
   if (client->meter.was_idle() && delay_meter_.follows_stall(now))
     client->meter.discard_pending_loss();
-  client->meter.backdate_inbound_gaps(now, sample.statistics);
   const LinkIncrement increment = measure_link(now, hop, sample, client->meter, counters);
-  if (is_responsive && !sample.is_idle) client->meter.discard_stale_gaps(now);
   count_queue_drops(now, hop, is_responsive, increment, *client, counters);
   counters.uplink_total += increment.inbound;
   counters.downlink_total += increment.outbound;

@@ -13,12 +13,8 @@ namespace {
 // After a longer gap between samples the node was paused, and its host may have dropped datagrams
 // without counting them.
 constexpr Duration kMaxSampleGap = 1500ms;
-// The link layer counts a record as lost at most this long after it counted the datagram.
-constexpr Duration kMaxResidualLossDelay = 4s;
-// A gap settles within 1 s of traffic, and the peer's report of it takes up to a round trip more.
-constexpr int kSettlingSampleCount = 5;
-// After late datagrams, it can stay unsettled for this many samples more.
-constexpr int kLateSettlingSampleCount = 3;
+// The link layer counts a record as lost at most this long after its datagram was dropped.
+constexpr Duration kMaxResidualLossDelay = 5s;
 // Longer than the interval between two checks of a standby.
 constexpr Duration kMaxDatagramInterval = 2s;
 
@@ -64,75 +60,70 @@ uint64_t count_batch_datagrams(uint64_t previous_batch_count, uint64_t batch_cou
 
 }  // namespace
 
-void LinkMeter::DirectionMeter::discard_gaps(const link::DirectionCounters& counters) {
-  baseline = count_missing(counters);
-  settling_sample_count = kSettlingSampleCount + kLateSettlingSampleCount;
-}
-
-LossCount LinkMeter::DirectionMeter::add_counters(TimePoint now, uint64_t sent_count,
-                                                  uint64_t max_lost_count,
-                                                  const link::DirectionCounters& previous,
-                                                  const link::DirectionCounters& current) {
-  const uint64_t lost_count =
-      std::min(subtract_saturating(current.lost_count, baseline), max_lost_count);
-  if (sent_count > 0) progress_time = now;
-  if (current.expected_count > previous.expected_count && settling_sample_count > 0) {
-    --settling_sample_count;
-  }
-  // A discarded gap that is not missing by now was filled.
-  if (settling_sample_count <= kLateSettlingSampleCount)
-    baseline = std::min(baseline, count_missing(current));
-  // One that has not settled by now belongs to a closed session.
-  baseline = std::max(settling_sample_count > 0 ? baseline : 0, current.lost_count);
-  if (const uint64_t gap_count =
-          subtract_saturating(count_missing(current), count_missing(previous));
-      gap_count > 0) {
-    gap_time = now;
-    paused_gap_time = previous.expected_count + gap_count <= pause_counter ? pause_time : kNever;
-  }
-  // A gap settles only with later datagrams, for which a standby waits for seconds.
-  const TimePoint loss_time =
-      lost_count == 0 ? now : std::min(now, gap_time + 2 * link::LossCounter::kReorderAllowance);
-  loss.raw.add(now, sent_count, 0);
-  // A drop that may precede a pause must not prolong a verdict by that pause.
-  loss.raw.add(std::min(loss_time, paused_gap_time), 0, lost_count);
-
-  LossCount residual{
-      subtract_saturating(current.expected_record_count, previous.expected_record_count)};
+LossCount LinkMeter::DirectionMeter::add_range(TimePoint now, GapLog::Range range,
+                                               uint64_t sent_count, uint64_t max_lost_count,
+                                               const link::DirectionCounters& previous,
+                                               const link::DirectionCounters& current) {
+  range.datagram_count = subtract_saturating(current.expected_count, previous.expected_count);
+  range.residual.sent =
+      subtract_saturating(current.expected_record_count, previous.expected_record_count);
   // Without datagram loss on the link, missing records are due to an outage or to a relay.
-  if (loss.raw.get_loss_age(now) <= kMaxResidualLossDelay) {
-    residual.lost = subtract_saturating(current.lost_record_count, previous.lost_record_count);
+  if (loss.raw.get_loss_age(now) <= kMaxResidualLossDelay || max_lost_count > 0) {
+    range.residual.lost =
+        subtract_saturating(current.lost_record_count, previous.lost_record_count);
   }
-  loss.residual.add(now, residual.sent, residual.lost);
-  // Loss settles about one sample late, so it belongs to the previous sample's datagrams.
-  loss.periods.add_sample(loss_time - kSampleInterval,
-                          {std::exchange(previous_sent_count, sent_count), lost_count}, residual);
-  return {sent_count, lost_count};
+  loss.raw.add(now, sent_count, 0);
+  loss.residual.add(now, range.residual.sent, range.residual.lost);
+  gaps.add_range(range);
+  return {sent_count,
+          gaps.settle_gaps(count_gaps(previous, current).settled_count, max_lost_count, loss)};
 }
 
-void LinkMeter::discard_stale_gaps(TimePoint now) {
-  if (now > inbound_.progress_time + kMaxDatagramInterval) inbound_.discard_gaps(previous_.inbound);
-  if (now <= outbound_.progress_time + kMaxDatagramInterval) return;
-  if (previous_.outbound.expected_count >= outbound_.pause_counter) {
-    outbound_.pause_counter = previous_.sent_datagram_count;
-    outbound_.pause_time = outbound_.progress_time;
-  }
-  // Only the feedback of the last round trip can have arrived without a report.
-  const uint64_t unreported_count = 2 + get_rtt() / link::kMaxFeedbackInterval;
-  link::DirectionCounters outbound = previous_.outbound;
-  outbound.expected_count =
-      std::max(outbound.expected_count,
-               subtract_saturating(previous_.sent_datagram_count, unreported_count));
-  outbound_.discard_gaps(outbound);
+void LinkMeter::DirectionMeter::skip_range(const GapLog::Range& range,
+                                           const link::DirectionCounters& previous,
+                                           const link::DirectionCounters& current) {
+  gaps.add_range(range);
+  gaps.settle_gaps(count_gaps(previous, current).settled_count, 0, loss);
 }
 
-void LinkMeter::backdate_inbound_gaps(TimePoint now, const link::SessionStatistics& statistics) {
-  if (now > inbound_.progress_time + kMaxDatagramInterval &&
-      statistics.skipped_record_count == previous_.skipped_record_count) {
-    inbound_.pause_counter = statistics.inbound.expected_count;
-    inbound_.pause_time = inbound_.progress_time;
-    if (was_idle_) inbound_.discard_gaps(statistics.inbound);
+// The missing datagrams were sent between the two that surround them.
+GapLog::Range LinkMeter::date_inbound_gaps(TimePoint time, const link::SessionStatistics& previous,
+                                           const link::SessionStatistics& current, bool was_idle) {
+  GapLog::Range range{
+      .period = {time - kSampleInterval, time},
+      .drop_time = time,
+      .gap_count = inbound_.gaps.count_new_gaps(count_gaps(previous.inbound, current.inbound))};
+  if (current.inbound.expected_count == previous.inbound.expected_count) return range;
+  const TimePoint previous_time = std::exchange(receive_time_, time);
+  if (time <= previous_time + kMaxDatagramInterval) {
+    range.period.start = std::min(range.period.start, previous_time);
+  } else if (is_client_ && current.skipped_record_count == previous.skipped_record_count) {
+    // They had none of the media that ends the pause, and may be as old as the pause.
+    range.period.start = range.drop_time = previous_time;
+    if (was_idle) range.discarded_count = std::exchange(range.gap_count, 0);
   }
+  return range;
+}
+
+// The peer reports only how many of a range of counters it misses. They are dated by the shortest
+// part of the range that has the earliest possible last gap and the latest possible first one.
+GapLog::Range LinkMeter::date_outbound_gaps(TimePoint time, const link::SessionStatistics& previous,
+                                            const link::SessionStatistics& current) {
+  if (current.sent_datagram_count > previous.sent_datagram_count) {
+    send_times_.add_sample(time, current.sent_datagram_count);
+  }
+  const uint64_t begin = previous.outbound.expected_count;
+  const uint64_t end = current.outbound.expected_count;
+  const uint64_t gap_count =
+      outbound_.gaps.count_new_gaps(count_gaps(previous.outbound, current.outbound));
+  const TimePoint last_time = send_times_.find_time(begin + gap_count, time);
+  const TimePoint first_time = send_times_.find_time(subtract_saturating(end, gap_count), time);
+  send_times_.remove_reported_samples(end);
+  const uint64_t idle_count = std::min(gap_count, subtract_saturating(idle_sent_count_, begin));
+  return {.period = {std::min(first_time, last_time) - kSampleInterval, last_time},
+          .drop_time = last_time,
+          .gap_count = gap_count - idle_count,
+          .discarded_count = idle_count};
 }
 
 LossCount LinkMeter::get_send_loss(TimePoint now) const {
@@ -180,30 +171,36 @@ LinkIncrement LinkMeter::add_sample(TimePoint now, const LinkSample& sample,
   if (is_restart || !previous_time) {
     previous = statistics;
     allowances_ = {};
-    inbound_.pause_counter = outbound_.pause_counter = 0;
+    inbound_.gaps = outbound_.gaps = {};
+    send_times_ = {};
+    idle_sent_count_ = 0;
   }
   add_host_drops(now, previous, statistics, receive_drops);
   const bool follows_pause = previous_time && !was_idle && now - *previous_time > kMaxSampleGap;
   // The last gaps of the pause open only with later datagrams.
   if (follows_pause) discard_pending_loss();
   const bool is_comparable = previous_time && !is_restart && !sample.is_idle && !follows_pause;
-  if (!is_comparable) {
-    inbound_.progress_time = outbound_.progress_time = inbound_.gap_time = outbound_.gap_time = now;
-  }
+  link::SessionStatistics& current = previous_;
+  current.outbound.lost_count = std::min(current.outbound.lost_count, current.sent_datagram_count);
+  const link::DirectionCounters& outbound = current.outbound;
+  GapLog::Range inbound_range = date_inbound_gaps(arrival_time, previous, current, was_idle);
+  GapLog::Range outbound_range = date_outbound_gaps(arrival_time, previous, current);
   if (!is_comparable || discarding_sample_count_ > 0) {
-    inbound_.discard_gaps(statistics.inbound);
-    link::DirectionCounters outbound = statistics.outbound;
-    // The peer reports an idle session's datagrams long before its next keepalive, apart from the
-    // answer to the previous one. The others were lost, and their gap opens at the next datagram.
-    if (sample.is_idle) {
-      outbound.expected_count =
-          std::max(outbound.expected_count, subtract_saturating(statistics.sent_datagram_count, 1));
+    for (auto [meter, range] :
+         {std::pair(&inbound_, &inbound_range), std::pair(&outbound_, &outbound_range)}) {
+      meter->gaps.discard_gaps();
+      range->discarded_count += std::exchange(range->gap_count, 0);
     }
-    outbound_.discard_gaps(outbound);
   }
+  if (!is_comparable) {
+    receive_time_ = arrival_time;
+    inbound_.skip_range(inbound_range, previous.inbound, current.inbound);
+    outbound_.skip_range(outbound_range, previous.outbound, outbound);
+  }
+  // The peer reports an idle session's datagrams long before its next keepalive, apart from the
+  // answer to the previous one. The others were lost, and their gap opens at the next datagram.
+  if (sample.is_idle) idle_sent_count_ = subtract_saturating(current.sent_datagram_count, 1);
 
-  link::DirectionCounters outbound = statistics.outbound;
-  outbound.lost_count = std::min(outbound.lost_count, statistics.sent_datagram_count);
   Gaps inbound_gaps = count_gaps(previous.inbound, statistics.inbound);
   Gaps outbound_gaps = count_gaps(previous.outbound, outbound);
   const uint64_t inbound_counter = statistics.inbound.expected_count;
@@ -234,11 +231,12 @@ LinkIncrement LinkMeter::add_sample(TimePoint now, const LinkSample& sample,
   const uint64_t outbound_count = statistics.sent_datagram_count - previous.sent_datagram_count;
   overflow_loss_.add(now, inbound_count, increment.host_loss.count_inbound());
   send_failure_loss_.add(now, outbound_count, increment.host_loss.send_failure_count);
-  interface_send_loss_.add_sample(
-      now, {outbound_.previous_sent_count, increment.host_loss.interface_send_count},
-      statistics.own_send_drops.unidentified_batch_count >
-          previous.own_send_drops.unidentified_batch_count,
-      outbound_.loss.raw);
+  interface_send_loss_.add_sample(now,
+                                  {std::exchange(previous_outbound_count_, outbound_count),
+                                   increment.host_loss.interface_send_count},
+                                  statistics.own_send_drops.unidentified_batch_count >
+                                      previous.own_send_drops.unidentified_batch_count,
+                                  outbound_.loss.raw);
   if (!is_comparable) return increment;
 
   increment.queue_drop_count =
@@ -247,15 +245,17 @@ LinkIncrement LinkMeter::add_sample(TimePoint now, const LinkSample& sample,
       subtract_saturating(statistics.outage_drop_count, previous.outage_drop_count);
   increment.outbound_gap_count =
       subtract_saturating(count_missing(outbound), count_missing(previous.outbound));
-  increment.inbound = inbound_.add_counters(now, inbound_count, inbound_gaps.settled_count,
-                                            previous.inbound, statistics.inbound);
+  increment.inbound =
+      inbound_.add_range(now, inbound_range, inbound_count, inbound_gaps.settled_count,
+                         previous.inbound, statistics.inbound);
   increment.unsettled_inbound = {
       inbound_count, subtract_saturating(inbound_count, statistics.inbound.received_count -
                                                             previous.inbound.received_count)};
   increment.has_two_way_traffic = is_mostly_received(previous.inbound, statistics.inbound) &&
                                   is_mostly_received(previous.outbound, outbound);
-  increment.outbound = outbound_.add_counters(now, outbound_count, outbound_gaps.settled_count,
-                                              previous.outbound, outbound);
+  increment.outbound =
+      outbound_.add_range(now, outbound_range, outbound_count, outbound_gaps.settled_count,
+                          previous.outbound, outbound);
   if (inbound_count > 0 && discarding_sample_count_ > 0) --discarding_sample_count_;
   return increment;
 }

@@ -5,8 +5,8 @@
 #include "base/socket_address.h"
 #include "link/types.h"
 #include "telemetry/drop_allowance.h"
+#include "telemetry/gap_log.h"
 #include "telemetry/interface_send_loss.h"
-#include "telemetry/loss_period.h"
 
 namespace listcast::telemetry {
 
@@ -57,16 +57,6 @@ struct LinkIncrement {
   bool is_unheard = false;
 };
 
-struct RawLoss {
-  LossWindow raw;
-  LossPeriodTracker periods;
-};
-
-// The loss of one direction of a link, whose `raw` counts datagrams.
-struct LinkLoss : RawLoss {
-  LossWindow residual;  // Records
-};
-
 // Turns a session's cumulative datagram counters into loss windows. It charges each missing
 // datagram to one of the sending host, the receiving host and the link, in this order. Counters
 // that restart, or that a peer misreports, never produce loss in the inbound window.
@@ -74,7 +64,8 @@ class LinkMeter {
  public:
   LinkMeter() = default;
   // Only drops beyond `receive_drops` can be the session's.
-  explicit LinkMeter(const ReceiveDropCounts& receive_drops) : receive_drops_(receive_drops) {}
+  LinkMeter(const ReceiveDropCounts& receive_drops, bool is_client)
+      : receive_drops_(receive_drops), is_client_(is_client) {}
 
   // The sample includes the datagrams that reached the host until `arrival_time`.
   LinkIncrement add_sample(TimePoint now, const LinkSample& sample,
@@ -83,13 +74,6 @@ class LinkMeter {
   // Discards every gap in the counters until datagrams have arrived in two more samples, by which
   // time both ends have seen the gaps of an outage.
   void discard_pending_loss() { discarding_sample_count_ = 2; }
-  // Discards the gaps of a direction that has paused. They settle only with later datagrams, and
-  // would then count as recent loss.
-  void discard_stale_gaps(TimePoint now);
-  // Call it before add_sample. If `statistics` ends a pause of the inbound direction and misses no
-  // record, its gaps are not of the new media, and are dated before the pause. Those of an idle
-  // session are discarded, as at its next keepalive.
-  void backdate_inbound_gaps(TimePoint now, const link::SessionStatistics& statistics);
 
   const LinkLoss& get_inbound() const { return inbound_.loss; }
   const LinkLoss& get_outbound() const { return outbound_.loss; }
@@ -105,25 +89,16 @@ class LinkMeter {
 
  private:
   struct DirectionMeter {
-    void discard_gaps(const link::DirectionCounters& counters);
-    // Adds `sent_count` datagrams and the new loss, of at most `max_lost_count`, and returns them.
-    LossCount add_counters(TimePoint now, uint64_t sent_count, uint64_t max_lost_count,
-                           const link::DirectionCounters& previous,
-                           const link::DirectionCounters& current);
+    // Adds `sent_count` datagrams and the newly settled loss, of at most `max_lost_count`, and
+    // returns them. `range` has the new gaps of the counters.
+    LossCount add_range(TimePoint now, GapLog::Range range, uint64_t sent_count,
+                        uint64_t max_lost_count, const link::DirectionCounters& previous,
+                        const link::DirectionCounters& current);
+    // The same for a sample that measures nothing.
+    void skip_range(const GapLog::Range& range, const link::DirectionCounters& previous,
+                    const link::DirectionCounters& current);
 
-    // Settled loss counts only above this value.
-    uint64_t baseline = 0;
-    int settling_sample_count = 0;
-    uint64_t previous_sent_count = 0;
-    // Of the last sample with a new datagram.
-    TimePoint progress_time;
-    // Of the last sample with a new gap.
-    TimePoint gap_time;
-    // The counters below `pause_counter` were sent by `pause_time`, and reported after a pause.
-    uint64_t pause_counter = 0;
-    TimePoint pause_time;
-    // kNever, unless the gaps of `gap_time` may all be from before a pause that began then.
-    TimePoint paused_gap_time = kNever;
+    GapLog gaps;
     LinkLoss loss;
   };
 
@@ -136,6 +111,11 @@ class LinkMeter {
     DropAllowance interface_send;
   };
 
+  // These return the gaps that have opened between `previous` and `current`, which is of `time`.
+  GapLog::Range date_inbound_gaps(TimePoint time, const link::SessionStatistics& previous,
+                                  const link::SessionStatistics& current, bool was_idle);
+  GapLog::Range date_outbound_gaps(TimePoint time, const link::SessionStatistics& previous,
+                                   const link::SessionStatistics& current);
   void add_host_drops(TimePoint now, const link::SessionStatistics& previous,
                       const link::SessionStatistics& current,
                       const ReceiveDropCounts& receive_drops);
@@ -143,12 +123,19 @@ class LinkMeter {
   link::SessionStatistics previous_;
   ReceiveDropCounts receive_drops_;
   std::optional<TimePoint> sample_time_;
+  bool is_client_ = true;
   bool was_idle_ = false;
   uint32_t restart_count_ = 0;
   int discarding_sample_count_ = 0;
   Allowances allowances_;
   DirectionMeter inbound_;
   DirectionMeter outbound_;
+  // Of the last sample with a new inbound datagram.
+  TimePoint receive_time_;
+  SendTimeLog send_times_;
+  // The gaps below this outbound counter are of an idle time, and no loss.
+  uint64_t idle_sent_count_ = 0;
+  uint64_t previous_outbound_count_ = 0;
   LossWindow overflow_loss_;
   LossWindow send_failure_loss_;
   InterfaceSendLoss interface_send_loss_;

@@ -12,19 +12,19 @@ void LossPeriodSum::add_period(const LossPeriod& loss) {
   latest_ = loss;
 }
 
-void LossPeriodTracker::add_sample(TimePoint time, const LossCount& count,
+void LossPeriodTracker::add_sample(const Period& period, const LossCount& count,
                                    const LossCount& residual) {
   LossCount total = latest_.count;
   total += later_count_;
   if (has_ended_ || total.get_ratio() <= kSporadicLossRatio ||
-      time - latest_.period.end > kWindowSeconds * 1s) {
+      period.end - latest_.period.end > kWindowSeconds * 1s) {
     if (count.get_ratio() <= kSporadicLossRatio) {
       later_count_ += count;
       later_record_count_ += residual.sent;
       has_ended_ = true;
       return;
     }
-    latest_ = {.period = {time - kSampleInterval},
+    latest_ = {.period = period,
                .preceding_count = std::exchange(later_count_, {}),
                .preceding_record_count = std::exchange(later_record_count_, 0)};
     has_ended_ = false;
@@ -36,7 +36,7 @@ void LossPeriodTracker::add_sample(TimePoint time, const LossCount& count,
   if (later_count_.get_ratio() <= kSporadicLossRatio) return;
   latest_.count += std::exchange(later_count_, {});
   latest_.residual.sent += std::exchange(later_record_count_, 0);
-  latest_.period.end = time;
+  latest_.period.end = std::max(latest_.period.end, period.end);
 }
 
 }  // namespace listcast::telemetry

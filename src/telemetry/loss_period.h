@@ -32,8 +32,11 @@ class LossPeriodSum {
 // (CUSUM) of the loss above kSporadicLossRatio.
 class LossPeriodTracker {
  public:
+  void add_sample(const Period& period, const LossCount& count, const LossCount& residual);
   // Adds the counts of the sampling interval that ended at `time`.
-  void add_sample(TimePoint time, const LossCount& count, const LossCount& residual);
+  void add_sample(TimePoint time, const LossCount& count, const LossCount& residual) {
+    add_sample({time - kSampleInterval, time}, count, residual);
+  }
   // Its counts are 0 if there was no loss yet.
   const LossPeriod& get_latest() const { return latest_; }
 

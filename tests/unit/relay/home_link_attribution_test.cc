@@ -97,9 +97,14 @@ TEST_F(AttributionTest, LossBeforeAPauseIsNotDatedAtTheNextKeepalive) {
   network.run_for(3s);
   network.filter = {};
   ASSERT_GE(datagram_count, 4);
+  const TimePoint end_time = network.now;
   const uint64_t lost_count = get_relay(1).get_counters().uplink_total.lost;
   network.run_for(20s);
-  EXPECT_EQ(get_relay(1).get_counters().uplink_total.lost, lost_count);
+  ASSERT_GT(get_relay(1).get_counters().uplink_total.lost, lost_count);
+  const auto verdicts = get_relay(1).core->get_telemetry().list_verdicts(network.now, {});
+  ASSERT_EQ(verdicts.size(), 1);
+  EXPECT_LE(verdicts[0].period.end, end_time);
+  EXPECT_LE(verdicts[0].last_seen_time, end_time + 12s);
 }
 
 TEST(LinkMeterTest, GapThatSettlesAtAStandbysNextCheckKeepsItsDate) {
@@ -127,7 +132,6 @@ TEST(LinkMeterTest, GapThatIsReportedAfterAPauseIsDatedBeforeIt) {
   statistics.sent_datagram_count = 100;
   statistics.outbound.expected_count = statistics.outbound.received_count = 99;
   for (TimePoint now = pause_time; now <= pause_time + 9s; now += telemetry::kSampleInterval) {
-    meter.discard_stale_gaps(now);
     if (now == pause_time + 8s) {
       statistics.sent_datagram_count = statistics.outbound.expected_count = 101;
       statistics.outbound.received_count = 100;

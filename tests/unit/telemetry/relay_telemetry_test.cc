@@ -8,7 +8,6 @@
 
 #include "telemetry/snapshot_limit.h"
 #include "telemetry/snapshot_merge.h"
-#include "tests/support/known_issue.h"
 #include "tests/support/loss_report.h"
 
 namespace listcast::telemetry {
@@ -583,10 +582,9 @@ TEST_F(OutageTest, VerdictOnLostKeepalivesStartsBeforeTheNextMedia) {
   run_rounds(2, sample_link);
   statistics.inbound.lost_count += 9;
   run_rounds(2, sample_link);
-  listcast::testing::expect_known_issue([&] {
-    for (const Verdict& verdict : telemetry.list_verdicts(now, {}))
-      EXPECT_LT(verdict.period.start, media_time - 1s);
-  });
+  const std::vector<Verdict> verdicts = telemetry.list_verdicts(now, {});
+  ASSERT_EQ(verdicts.size(), 1);
+  EXPECT_LT(verdicts[0].period.start, media_time - 1s);
 }
 
 TEST_F(OutageTest, DistantNeighborGetsTheTimeOfOneRetry) {
