@@ -14,7 +14,6 @@ constexpr double kMemberUtilization = 0.003;
 constexpr double kSentVideoUtilization = 0.002;
 constexpr double kAudioUtilization = 0.001;
 constexpr double kVideoUtilization = 0.002;
-// Before the roster is known.
 constexpr size_t kAssumedCallSize = 3;
 // The assumption weighs as much as this many measured members.
 constexpr double kAssumptionWeight = 8;
@@ -32,7 +31,7 @@ constexpr double kMaxStandbyFailoverLoad = 1.5;
 constexpr Duration kMaxRoundDuration = 40ms;
 
 Utilization estimate_member(size_t call_size, bool has_video) {
-  const size_t other_count = (call_size == 0 ? kAssumedCallSize : call_size) - 1;
+  const size_t other_count = std::max<size_t>(call_size, 1) - 1;
   const double audio = kMemberUtilization + other_count * kAudioUtilization +
                        (has_video ? kSentVideoUtilization : 0);
   return {audio + (has_video ? other_count * kVideoUtilization : 0), audio};
@@ -48,13 +47,13 @@ void LoadReservation::note_connection(TimePoint now) {
   media_time_ = std::min(media_time_, now);
 }
 
-Utilization LoadReservation::get_utilization(TimePoint now, size_t call_size,
-                                             bool sends_video) const {
-  // The part of a step that the load meter has yet to show.
-  const double weight = std::exp(-to_seconds(std::max(now - media_time_, 0ns)) /
-                                 to_seconds(LoadMeter::kTimeConstant));
-  const auto [total, audio] = estimate_member(call_size, sends_video);
-  return {weight * total, weight * audio};
+double LoadReservation::get_weight(TimePoint now) const {
+  return std::exp(-to_seconds(std::max(now - media_time_, 0ns)) /
+                  to_seconds(LoadMeter::kTimeConstant));
+}
+
+void Admission::State::reserve_load(double weight, size_t call_size, bool sends_video) {
+  reservation += estimate_member(call_size, sends_video) * weight;
 }
 
 std::optional<std::string> Admission::find_overload() const {
@@ -73,7 +72,9 @@ std::optional<Admission::Refusal> Admission::check_request(RequestClass request_
       return Refusal{"the gateway is overloaded: " + *overload};
   }
   if (request_class == RequestClass::kJoin) {
-    if (auto reason = find_join_obstacle(state_.reservation))
+    Utilization reservation = state_.reservation;
+    reservation += estimate_undescribed_member() * state_.undescribed_count;
+    if (auto reason = find_join_obstacle(reservation))
       return Refusal{std::move(*reason), !find_join_obstacle({})};
   } else if (request_class == RequestClass::kStandby &&
              predict_failover_load(0, state_.standby_count + 1) > kMaxStandbyFailoverLoad) {
@@ -87,11 +88,19 @@ std::optional<Admission::Refusal> Admission::check_request(RequestClass request_
 
 void Admission::add_member() {
   ++state_.member_count;
-  state_.reservation += estimate_member(kAssumedCallSize, /*has_video=*/false);
+  ++round_join_count_;
+  ++state_.undescribed_count;
 }
 
 bool Admission::is_audio_late() const {
   return state_.load.round_duration > kMaxRoundDuration;
+}
+
+Utilization Admission::estimate_undescribed_member() const {
+  const Utilization assumed = estimate_member(kAssumedCallSize, /*has_video=*/false);
+  const Utilization mean =
+      state_.load.utilization * (1 / (state_.member_count + kAssumptionWeight));
+  return {std::max(assumed.total, mean.total), std::max(assumed.audio, mean.audio)};
 }
 
 double Admission::predict_failover_load(double reserved_utilization, size_t standby_count) const {

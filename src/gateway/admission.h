@@ -9,16 +9,15 @@
 
 namespace listcast::gateway {
 
-// What a new member is assumed to cost until the measured load includes it. Sans-I/O.
+// Follows a new member until the measured load includes it. Sans-I/O.
 class LoadReservation {
  public:
   // The gateway has admitted the member.
   void start(TimePoint now);
   // Its media can flow from `now` on.
   void note_connection(TimePoint now);
-  // Returns what the member will add to the measured load. `call_size` is 0 while it is unknown.
-  // The others are assumed to send video if the member does.
-  Utilization get_utilization(TimePoint now, size_t call_size, bool sends_video) const;
+  // Returns the part of the member's load that the measured one has yet to include.
+  double get_weight(TimePoint now) const;
 
  private:
   // When the measured load starts to include the member.
@@ -37,8 +36,14 @@ class Admission {
     size_t standby_count = 0;
     // The other gateways over which those of this site spread their browsers' standbys.
     size_t peer_count = 0;
-    // The sum over all LoadReservations.
+    // What the new members will add to the measured load.
     Utilization reservation;
+    // The same for those without an offer, in members.
+    double undescribed_count = 0;
+
+    // `weight` is that of the member's LoadReservation. The others in its call are assumed to send
+    // video if it does.
+    void reserve_load(double weight, size_t call_size, bool sends_video);
   };
 
   struct Refusal {
@@ -55,7 +60,10 @@ class Admission {
 
   // Call it about every 100 ms.
   void set_state(const State& state) { state_ = state; }
-  const State& get_state() const { return state_; }
+  // `is_behind` is whether the previous round has delayed media.
+  void start_round(bool is_behind) { round_join_count_ = is_behind ? kMaxJoinsPerRound : 0; }
+  // Whether a join that fits should start now. Its setup takes about a millisecond of later rounds.
+  bool has_time_for_join() const { return round_join_count_ < kMaxJoinsPerRound; }
 
   // Returns why the gateway sheds video or delays audio.
   std::optional<std::string> find_overload() const;
@@ -71,11 +79,16 @@ class Admission {
 
  private:
   bool is_audio_late() const;
+  // Returns what a member is expected to cost whose call and tracks are unknown.
+  Utilization estimate_undescribed_member() const;
   // Returns the audio utilization after the failure of one other gateway.
   double predict_failover_load(double reserved_utilization, size_t standby_count) const;
   std::optional<std::string> find_join_obstacle(const Utilization& reservation) const;
 
+  static constexpr size_t kMaxJoinsPerRound = 2;
+
   State state_;
+  size_t round_join_count_ = 0;
 };
 
 }  // namespace listcast::gateway

@@ -176,6 +176,9 @@ void BrowserSession::handle_request(TimePoint now, const JoinRequest& request) {
     throw SignalingError("timeout", fmt::format("the join has arrived after its timeout_ms of {}",
                                                 request.timeout / 1ms));
   }
+  const auto refusal =
+      check_load(read_connection_key(request.token, /*is_standby=*/false), RequestClass::kJoin);
+  if (refusal && !refusal->is_transient) throw SignalingError("gateway_full", refusal->reason);
   create_joining_client(request);
   // Sessions run in the order of their arrival, so handle_timeout starts the oldest join first.
   state_ = State::kQueued;
@@ -238,10 +241,11 @@ void BrowserSession::start_join(TimePoint now) {
   client::ClientCore& core = client_->core;
   const ConnectionTable::Key key{core.get_call_name(), core.get_identity()};
   try {
-    if (const auto refusal = check_load(key, RequestClass::kJoin)) {
-      if (refusal->is_transient && now < admission_deadline_) return;
-      throw SignalingError("gateway_full", refusal->reason);
-    }
+    const std::optional<Admission::Refusal> refusal = check_load(key, RequestClass::kJoin);
+    const bool should_wait =
+        refusal ? refusal->is_transient : !context_.admission.has_time_for_join();
+    if (should_wait && now < admission_deadline_) return;
+    if (refusal) throw SignalingError("gateway_full", refusal->reason);
     // Only the directory can verify the token, so the connection is admitted after the join.
     if (!context_.connections.try_reserve_entry(*this, key)) return;
   } catch (const SignalingError& error) {
@@ -264,8 +268,13 @@ void BrowserSession::add_to_admission_state(TimePoint now, Admission::State& sta
   state.standby_count += is_standby();
   if (!client_ || (state_ != State::kJoining && state_ != State::kActive)) return;
   ++state.member_count;
-  state.reservation += reservation_.get_utilization(now, client_->core.get_roster().members.size(),
-                                                    connection_.receives_video());
+  const double weight = reservation_.get_weight(now);
+  if (connection_.get_remote_fingerprint().empty()) {
+    state.undescribed_count += weight;
+  } else {
+    state.reserve_load(weight, client_->core.get_roster().members.size(),
+                       connection_.receives_video());
+  }
 }
 
 void BrowserSession::handle_request(TimePoint /*now*/, const StandbyRequest& request) {
@@ -474,10 +483,10 @@ void BrowserSession::handle_joined() {
                 {"gateways", describe_gateways(*context_.config)}});
 }
 
-void BrowserSession::send_gateways() {
+void BrowserSession::send_gateways(nlohmann::json gateways) {
   send_message({{"type", "gateways"},
                 {"gateway", context_.config->node.name},
-                {"gateways", describe_gateways(*context_.config)}});
+                {"gateways", std::move(gateways)}});
 }
 
 void BrowserSession::handle_state(const std::string& state) {
@@ -499,8 +508,10 @@ void BrowserSession::send_error(const SignalingError& error, std::string_view re
   const bool ends_join = is_fatal && state_ == State::kJoining;
   // The browser's next attempt should be in another site, or at a gateway that it does not know
   // yet.
+  if (ends_join) send_gateways(describe_gateways(*context_.config));
   const bool is_full = error.get_code() == "gateway_full";
-  if (ends_join || (is_full && state_ == State::kQueued)) send_gateways();
+  if (is_full && request_type == "join" && !ends_join)
+    send_gateways(describe_alternatives(*context_.config, context_.random));
   const bool is_join_open = ends_join && client_->core.get_state() == MembershipState::kJoining;
   const std::string_view code = is_join_open ? "outcome_unknown" : error.get_code();
   ++context_.error_counts[code];
@@ -528,7 +539,7 @@ void BrowserSession::apply_config() {
   run_guarded([&] {
     client_->core.set_topology(io::read_clock(), context_.config->topology);
     if (state_ != State::kActive) return;
-    send_gateways();
+    send_gateways(describe_gateways(*context_.config));
     // The key of the browser's record may be the next to be retired.
     if (has_record_ && is_member()) send_record(client_->core.export_state());
   });
@@ -605,6 +616,7 @@ void BrowserSession::handle_timeout(TimePoint now) {
       next_deadline_ = std::min(
           {connection_.get_next_deadline(), keepalive_time_, client_ ? heartbeat_time_ : kNever});
     }
+    if (state_ == State::kQueued && now < admission_deadline_) next_deadline_ = now;
     if (client_) next_deadline_ = std::min(next_deadline_, client_->member.get_next_deadline());
   });
 }

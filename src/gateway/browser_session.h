@@ -144,7 +144,7 @@ class BrowserSession final : webrtc::PeerConnection::Handler,
   void run_guarded(const auto& function);
   bool handle_browser_datagram(TimePoint arrival_time, ByteView datagram);
   void read_client_socket();
-  void send_gateways();
+  void send_gateways(nlohmann::json gateways);
   void send_record(const std::string& state);
   void send_heartbeats(TimePoint now);
   void check_timeouts(TimePoint now);

@@ -11,6 +11,16 @@
 #include "cluster/keys_file.h"
 
 namespace listcast::gateway {
+namespace {
+
+// Of this site, and as many of the others.
+constexpr size_t kMaxAlternativeCount = 4;
+
+nlohmann::json describe_gateway(const cluster::GatewayNode& node) {
+  return {{"name", node.name}, {"site", node.site}, {"url", node.get_url()}};
+}
+
+}  // namespace
 
 std::shared_ptr<const GatewayConfig> load_gateway_config(const node::NodeOptions& options,
                                                          bool issues_tokens) {
@@ -44,7 +54,22 @@ std::shared_ptr<const GatewayConfig> load_gateway_config(const node::NodeOptions
 nlohmann::json describe_gateways(const GatewayConfig& config) {
   auto gateways = nlohmann::json::array();
   for (const cluster::GatewayNode& node : config.topology->get_config().gateways) {
-    gateways.push_back({{"name", node.name}, {"site", node.site}, {"url", node.get_url()}});
+    gateways.push_back(describe_gateway(node));
+  }
+  return gateways;
+}
+
+nlohmann::json describe_alternatives(const GatewayConfig& config, Random& random) {
+  const std::vector<cluster::GatewayNode>& nodes = config.topology->get_config().gateways;
+  auto gateways = nlohmann::json::array({describe_gateway(config.node)});
+  // By whether they are in this site.
+  std::array<size_t, 2> counts{};
+  const size_t offset = random.draw_below(nodes.size());
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    const cluster::GatewayNode& node = nodes[(offset + index) % nodes.size()];
+    if (node.name != config.node.name &&
+        counts[node.site == config.node.site]++ < kMaxAlternativeCount)
+      gateways.push_back(describe_gateway(node));
   }
   return gateways;
 }

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
+#include "base/random.h"
 #include "cluster/cluster_keys.h"
 #include "node/node_options.h"
 #include "topology/topology.h"
@@ -23,7 +24,11 @@ std::shared_ptr<const GatewayConfig> load_gateway_config(const node::NodeOptions
 // Returns the name, site and URL of each gateway.
 nlohmann::json describe_gateways(const GatewayConfig& config);
 
-// Returns the other gateways that its browsers use as standbys: those of its site, or else all.
+// The same for this gateway and a few random others, first of its site. A refusal has to be cheap.
+nlohmann::json describe_alternatives(const GatewayConfig& config, Random& random);
+
+// Returns the number of other gateways that its browsers use as standbys: those of its site, or
+// else all.
 size_t count_standby_peers(const GatewayConfig& config);
 
 // Whether only this machine can reach the gateway.

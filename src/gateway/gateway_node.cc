@@ -89,7 +89,9 @@ class GatewayNode {
   void start_round(TimePoint now) {
     const TimePoint busy_time = now - get_idle_duration();
     const Duration previous_duration = busy_time - std::exchange(busy_time_, busy_time);
-    context_.handshakes.set_media_behind(previous_duration > VideoScheduler::kMaxRoundDuration);
+    const bool is_behind = previous_duration > VideoScheduler::kMaxRoundDuration;
+    context_.handshakes.set_media_behind(is_behind);
+    context_.admission.start_round(is_behind);
     context_.video.run_round(now, previous_duration);
     ++round_count_;
   }
@@ -110,8 +112,10 @@ class GatewayNode {
   void measure_load(TimePoint now) {
     const webrtc::Counters& counters = context_.counters;
     load_meter_.add_sample(
-        {.cpu_time = io::read_thread_cpu_time(),
+        {.time = now,
+         .cpu_time = io::read_thread_cpu_time(),
          .idle_time = get_idle_duration(),
+         .worker_time = context_.handshakes.get_cpu_time(),
          .round_count = round_count_,
          .packet_count = counters.received_packet_count + counters.sent_packet_count,
          .video_packet_count = context_.video.get_served_count()});
@@ -137,13 +141,13 @@ class GatewayNode {
     check_url(get_node());
     const SocketAddress address = get_node().http_address.get_listen_address();
     // The surplus lets a full gateway say so.
-    return {
-        .host = address.get_host(),
-        .port = address.port,
-        .tls = options_.tls,
-        .run_handshake_step = std::bind_front(&HandshakeWorker::post_task, &context_.handshakes),
-        .max_websocket_count = 2 * options_.max_connection_count + 16 +
-                               SdkService::get_max_websocket_count(options_.max_tunnel_count)};
+    return {.host = address.get_host(),
+            .port = address.port,
+            .tls = options_.tls,
+            .run_handshake_step =
+                std::bind_front(&HandshakeWorker::post_tls_step, &context_.handshakes),
+            .max_websocket_count = 2 * options_.max_connection_count + 16 +
+                                   SdkService::get_max_websocket_count(options_.max_tunnel_count)};
   }
 
   admin::AdminServerOptions make_admin_options() {

@@ -43,7 +43,7 @@ HandshakeWorker::Strand::~Strand() {
 
 void HandshakeWorker::Strand::post_job(Job job) {
   ++state_->pending_count;
-  worker_.add_entry(state_, std::move(job));
+  worker_.add_entry({.strand = state_, .job = std::move(job)});
 }
 
 void HandshakeWorker::Strand::set_request_class(RequestClass request_class) {
@@ -56,18 +56,24 @@ size_t HandshakeWorker::Strand::get_pending_count() const {
 }
 
 RequestClass HandshakeWorker::Entry::get_request_class() const {
-  return strand ? strand->request_class : RequestClass::kJoin;
+  return strand ? strand->request_class : tls_class;
 }
 
 HandshakeWorker::HandshakeWorker(std::function<void(Task)> post_result)
     : post_result_(std::move(post_result)),
       thread_([this](const std::stop_token& stop) { run_jobs(stop); }) {}
 
-void HandshakeWorker::post_task(Task task) {
-  add_entry(nullptr, [task = std::move(task)] {
-    task();
-    return Task();
-  });
+void HandshakeWorker::post_tls_step(http::HandshakeStep step, bool is_first) {
+  add_entry({.tls_step = std::move(step),
+             .tls_class = is_first ? RequestClass::kUnknown : RequestClass::kJoin});
+  std::unique_lock lock(mutex_);
+  const size_t count = std::ranges::count(entries_, RequestClass::kUnknown, &Entry::tls_class);
+  if (count <= kMaxFirstTlsStepCount) return;
+  const auto oldest = std::ranges::find(entries_, RequestClass::kUnknown, &Entry::tls_class);
+  const http::HandshakeStep refused_step = std::move(oldest->tls_step);
+  entries_.erase(oldest);
+  lock.unlock();
+  refused_step(/*is_refused=*/true);
 }
 
 void HandshakeWorker::set_media_behind(bool is_behind) {
@@ -77,14 +83,16 @@ void HandshakeWorker::set_media_behind(bool is_behind) {
 
 size_t HandshakeWorker::count_waiting_jobs(RequestClass request_class) const {
   const std::lock_guard lock(mutex_);
-  return std::ranges::count_if(
-      entries_, [&](const Entry& entry) { return entry.get_request_class() <= request_class; });
+  return std::ranges::count_if(entries_, [&](const Entry& entry) {
+    return entry.strand && entry.get_request_class() <= request_class;
+  });
 }
 
-void HandshakeWorker::add_entry(std::shared_ptr<StrandState> strand, Job job) {
+void HandshakeWorker::add_entry(Entry entry) {
+  entry.post_time = io::read_clock();
   {
     const std::lock_guard lock(mutex_);
-    entries_.push_back({io::read_clock(), std::move(strand), std::move(job)});
+    entries_.push_back(std::move(entry));
   }
   condition_.notify_one();
 }
@@ -96,15 +104,18 @@ std::optional<HandshakeWorker::Entry> HandshakeWorker::take_entry(const std::sto
     const TimePoint now = io::read_clock();
     const auto is_held = [&](const Entry& entry) {
       return is_media_behind_ && entry.get_request_class() == RequestClass::kStandby &&
-             now < entry.get_due_time();
+             now < entry.post_time + kMaxStandbyHold;
     };
-    const auto next = std::ranges::min_element(entries_, {}, [&](const Entry& entry) {
-      return std::pair(is_held(entry), entry.get_due_time());
-    });
-    if (is_held(*next)) {
+    const auto oldest = std::ranges::find_if_not(entries_, is_held);
+    if (oldest == entries_.end()) {
       condition_.wait_for(lock, kHoldPollInterval);
       continue;
     }
+    const auto next =
+        overtaking_count_ == kMaxOvertakingCount
+            ? oldest
+            : std::ranges::min_element(oldest, entries_.end(), {}, &Entry::get_request_class);
+    overtaking_count_ = next == oldest ? 0 : overtaking_count_ + 1;
     Entry entry = std::move(*next);
     entries_.erase(next);
     return entry;
@@ -116,12 +127,15 @@ void HandshakeWorker::run_jobs(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "handshakes");
   lower_thread_priority();
   while (const std::optional<Entry> entry = take_entry(stop)) {
-    Task result = entry->job();
-    if (!entry->strand) continue;
-    post_result_([strand = entry->strand, result = std::move(result)] {
-      --strand->pending_count;
-      if (!strand->is_cancelled) result();
-    });
+    if (entry->strand) {
+      post_result_([strand = entry->strand, result = entry->job()] {
+        --strand->pending_count;
+        if (!strand->is_cancelled) result();
+      });
+    } else {
+      entry->tls_step(/*is_refused=*/false);
+    }
+    cpu_time_ = io::read_thread_cpu_time();
   }
 }
 

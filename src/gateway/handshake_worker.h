@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <functional>
 #include <list>
@@ -8,7 +9,9 @@
 #include <optional>
 #include <thread>
 
+#include "base/time.h"
 #include "gateway/request_class.h"
+#include "http/tls_options.h"
 
 namespace listcast::gateway {
 
@@ -21,6 +24,11 @@ class HandshakeWorker {
   using Task = std::function<void()>;
   // Runs on the worker, and returns what the media thread does with its result. It must not throw.
   using Job = std::function<Task()>;
+
+  // After this many more urgent jobs, the oldest one runs, so that none starves.
+  static constexpr size_t kMaxOvertakingCount = 3;
+  static constexpr size_t kMaxFirstTlsStepCount = 192;
+  static constexpr Duration kMaxStandbyHold = 1s;
 
   // The jobs of one connection, which run and complete in order. Only the media thread uses it.
   class Strand {
@@ -45,25 +53,30 @@ class HandshakeWorker {
   // `post_result` passes a task to the media thread. The thread inherits the caller's signal mask.
   explicit HandshakeWorker(std::function<void(Task)> post_result);
 
-  // Runs `task` with the priority of a join, for a connection that has made no request yet.
-  void post_task(Task task);
-  // While the media thread is behind, the jobs of standbys start only when they are overdue.
+  // An http::HandshakeRunner. A first step has RequestClass::kUnknown, and a later one kJoin.
+  // Beyond kMaxFirstTlsStepCount, the oldest first step is refused on the caller's thread.
+  void post_tls_step(http::HandshakeStep step, bool is_first);
+  // While the media thread is behind, the jobs of standbys wait for up to kMaxStandbyHold.
   void set_media_behind(bool is_behind);
-  // Returns how many waiting jobs have `request_class` or a more urgent one.
+  // Returns how many waiting jobs of strands have `request_class` or a more urgent one. To refuse
+  // a request because of TLS handshakes would only cause another.
   size_t count_waiting_jobs(RequestClass request_class) const;
+  // The processor time of the finished jobs.
+  Duration get_cpu_time() const { return cpu_time_; }
 
  private:
   struct Entry {
     TimePoint post_time;
-    // Null for post_task.
+    // Either these two or the next two are set.
     std::shared_ptr<StrandState> strand;
     Job job;
+    http::HandshakeStep tls_step;
+    RequestClass tls_class = RequestClass::kJoin;
 
     RequestClass get_request_class() const;
-    TimePoint get_due_time() const { return post_time + get_yield_duration(get_request_class()); }
   };
 
-  void add_entry(std::shared_ptr<StrandState> strand, Job job);
+  void add_entry(Entry entry);
   // Waits for the next job. Returns nothing after a request to stop.
   std::optional<Entry> take_entry(const std::stop_token& stop);
   void run_jobs(const std::stop_token& stop);
@@ -73,6 +86,9 @@ class HandshakeWorker {
   std::condition_variable_any condition_;
   std::list<Entry> entries_;  // Oldest first
   bool is_media_behind_ = false;
+  // The jobs that have run since the oldest one last did.
+  size_t overtaking_count_ = 0;
+  std::atomic<Duration> cpu_time_{};
   std::jthread thread_;
 };
 

@@ -36,7 +36,12 @@ void LoadMeter::add_sample(const Sample& sample) {
   const double age = usable_seconds / to_seconds(kTimeConstant);
   const double weight = 1 - std::exp(-age);
   const double recent_weight = 1 - std::exp(-4 * age);
-  load_ = {interpolate(load_.utilization, utilization, weight),
+  // The worker's time is in `idle_time` already as far as the media thread has waited meanwhile.
+  const double unusable_seconds = to_seconds(sample.time - previous.time) - usable_seconds;
+  const double lent_seconds =
+      std::clamp(unusable_seconds, 0.0, to_seconds(sample.worker_time - previous.worker_time));
+  const double ratio = usable_seconds / (usable_seconds + lent_seconds);
+  load_ = {interpolate(load_.utilization, utilization * ratio, weight),
            interpolate(load_.recent_utilization, utilization, recent_weight),
            from_seconds(std::lerp(to_seconds(load_.round_duration), round_seconds, recent_weight))};
 }

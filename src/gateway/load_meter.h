@@ -12,6 +12,7 @@ struct Utilization {
   // What would remain if all video to browsers were shed.
   double audio = 0;
 
+  Utilization operator*(double factor) const { return {total * factor, audio * factor}; }
   Utilization& operator+=(const Utilization& other) {
     return *this = {total + other.total, audio + other.audio};
   }
@@ -31,9 +32,12 @@ class LoadMeter {
  public:
   // All are cumulative.
   struct Sample {
+    TimePoint time;
     Duration cpu_time{};
     // Waiting for work. Time that the host withholds from a busy thread is in neither duration.
     Duration idle_time{};
+    // Of the handshake worker, which may have shared the processor and yields it to new members.
+    Duration worker_time{};
     uint64_t round_count = 0;
     // From and to browsers.
     uint64_t packet_count = 0;

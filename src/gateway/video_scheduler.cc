@@ -12,6 +12,8 @@ constexpr uint64_t kMaxRoundBudget = 2048;
 // From a change of a receiver's layers to that of its traffic.
 constexpr Duration kReactionDelay = 400ms;
 
+// A burst of joins causes less, and ends by itself.
+constexpr Duration kMaxReadDelay = 75ms;
 // Shares of the thread's time that reading the sockets would need. Above the first, their backlog
 // grows or hardly falls.
 constexpr double kMaxReceptionShare = 0.8;
@@ -33,7 +35,7 @@ constexpr double kPendingDecayRatio = 0.8;
 
 VideoScheduler::Registration::~Registration() {
   std::erase(scheduler_.registrations_, this);
-  scheduler_.queue_.take_items([this](const Item& item) { return item.registration == this; });
+  *handle_ = nullptr;
 }
 
 void VideoScheduler::Registration::push_packet(TimePoint now, size_t layer,
@@ -46,7 +48,8 @@ void VideoScheduler::Registration::push_packet(TimePoint now, size_t layer,
   }
   PacketView header = packet;
   header.sender_identity = {};
-  scheduler_.push_item(now, rank, {this, header, {packet.payload.begin(), packet.payload.end()}});
+  scheduler_.push_item(now, rank,
+                       {handle_, header, {packet.payload.begin(), packet.payload.end()}});
 }
 
 void VideoScheduler::Registration::push_gap(TimePoint now, size_t layer, const Gap& gap) {
@@ -55,7 +58,7 @@ void VideoScheduler::Registration::push_gap(TimePoint now, size_t layer, const G
     return receiver_.deliver_gap(gap);
   Gap copy = gap;
   copy.sender_identity = {};
-  scheduler_.push_item(now, add_layer(layer), {this, copy});
+  scheduler_.push_item(now, add_layer(layer), {handle_, copy});
 }
 
 uint32_t VideoScheduler::Registration::add_layer(size_t layer) {
@@ -94,7 +97,7 @@ void VideoScheduler::limit_reception(TimePoint now, Duration round_duration) {
   // The round has read the arrivals of its duration less `growth`.
   const double share = to_seconds(round_duration) /
                        to_seconds(std::max({round_duration - growth, round_duration / 4, 1ns}));
-  const bool is_saturated = delay > 2 * kMaxRoundDuration && share > kMaxReceptionShare;
+  const bool is_saturated = delay > kMaxReadDelay && share > kMaxReceptionShare;
   saturation_ = is_saturated ? saturation_ + std::min(share, 2.0) : 0;
   if (saturation_ < kMinSaturation || now < reaction_time_) return;
   const std::vector<Queue::Rank> ranks = list_ranks();
@@ -176,7 +179,8 @@ void VideoScheduler::push_item(TimePoint now, Queue::Rank rank, Item item) {
 }
 
 void VideoScheduler::deliver_item(TimePoint now, Item&& item, bool is_shed) {
-  Registration& registration = *item.registration;
+  if (*item.registration == nullptr) return;
+  Registration& registration = **item.registration;
   auto* packet = std::get_if<PacketView>(&item.event);
   if (packet == nullptr) return registration.receiver_.deliver_gap(std::get<Gap>(item.event));
   packet->payload = item.payload;

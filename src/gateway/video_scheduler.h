@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <variant>
 
@@ -36,7 +37,7 @@ class VideoScheduler {
         : scheduler_(scheduler), receiver_(receiver) {}
     Registration(const Registration&) = delete;
     Registration& operator=(const Registration&) = delete;
-    // Discards the receiver's waiting video.
+    // The receiver's waiting video is discarded when its turn comes.
     ~Registration();
 
     void push_packet(TimePoint now, size_t layer, const PacketView& packet);
@@ -54,6 +55,8 @@ class VideoScheduler {
 
     VideoScheduler& scheduler_;
     Receiver& receiver_;
+    // The waiting items share it, and the destructor sets it to null.
+    const std::shared_ptr<Registration*> handle_ = std::make_shared<Registration*>(this);
     std::optional<uint32_t> index_;
     size_t layer_count_ = kLayerCount;
     // The highest that has arrived.
@@ -79,7 +82,7 @@ class VideoScheduler {
 
  private:
   struct Item {
-    Registration* registration = nullptr;
+    std::shared_ptr<Registration*> registration;
     // Without its views.
     std::variant<PacketView, Gap> event;
     Bytes payload;

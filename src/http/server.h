@@ -17,8 +17,8 @@ struct ServerOptions {
   uint16_t port = 0;               // 0 picks a free port.
   std::optional<TlsOptions> tls;
   // Runs the computations of TLS handshakes on another thread, so that they delay no open
-  // connection. It must run every task that it gets until the server has stopped.
-  TaskRunner run_handshake_step;
+  // connection. It must call every step that it gets until the server has stopped.
+  HandshakeRunner run_handshake_step;
   // The threads for handlers. One more runs the event loop.
   size_t thread_count = 2;
   // Applies separately to receiving a whole request, to its wait for a thread (503), and to sending

@@ -33,6 +33,7 @@ struct TlsCarrier {
   }
 
   void async_write_some(const auto& buffers, auto&& handler) {
+    has_written = true;
     start_operation([this, buffers](auto next) { tcp.async_write_some(buffers, std::move(next)); },
                     std::forward<decltype(handler)>(handler));
   }
@@ -42,14 +43,18 @@ struct TlsCarrier {
     Stream::Completion pass_to_runner =
         [this, shared = std::make_shared<Stream::Completion>(std::move(completion))](
             ErrorCode error, size_t size) {
-          runner([=, work = asio::make_work_guard(get_executor())] { (*shared)(error, size); });
+          const auto step = [=, work = asio::make_work_guard(get_executor())](bool is_refused) {
+            (*shared)(is_refused ? asio::error::operation_aborted : error, size);
+          };
+          runner(step, !has_written);
         };
     asio::post(get_executor(),
                [start, next = std::move(pass_to_runner)]() mutable { start(std::move(next)); });
   }
 
   TcpStream& tcp;
-  TaskRunner runner;
+  HandshakeRunner runner;
+  bool has_written = false;
 };
 
 }  // namespace
@@ -172,7 +177,7 @@ std::string Stream::describe_certificate_defect() {
   return result == X509_V_OK ? "" : X509_verify_cert_error_string(result);
 }
 
-void Stream::set_handshake_runner(TaskRunner runner) {
+void Stream::set_handshake_runner(HandshakeRunner runner) {
   layers_->carrier.runner = std::move(runner);
 }
 

@@ -63,7 +63,7 @@ class Stream {
   std::string describe_certificate_defect();
   // The handshake then computes through `runner`, unless that is empty. The socket is still used
   // only on the stream's executor.
-  void set_handshake_runner(TaskRunner runner);
+  void set_handshake_runner(HandshakeRunner runner);
   // Does nothing without TLS.
   auto async_handshake(auto&& token) { return initiate(&Stream::start_handshake, token); }
   // Ends the output, and discards a bounded amount of input until the peer ends its own. Closing

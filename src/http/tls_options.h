@@ -11,7 +11,9 @@ struct TlsOptions {
   std::filesystem::path private_key_file;
 };
 
-// Runs `task` later, on another thread.
-using TaskRunner = std::function<void(std::function<void()> task)>;
+// One computation of a TLS handshake. With `is_refused`, it only makes the handshake fail.
+using HandshakeStep = std::function<void(bool is_refused)>;
+// Calls `step` once, on any thread. `is_first` is whether the server has yet to answer the client.
+using HandshakeRunner = std::function<void(HandshakeStep step, bool is_first)>;
 
 }  // namespace listcast::http

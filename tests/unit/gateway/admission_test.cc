@@ -46,7 +46,7 @@ class AdmissionTest : public ::testing::Test {
         member.reservation.note_connection(now_);
         load += member_load_;
       }
-      state.reservation += member.reservation.get_utilization(now_, call_size_, false);
+      state.reserve_load(member.reservation.get_weight(now_), call_size_, /*sends_video=*/false);
     }
     const Duration cpu_time = from_seconds(std::min(load, 1.0) * to_seconds(kStep));
     sample_.cpu_time += cpu_time;
@@ -127,6 +127,23 @@ TEST_F(AdmissionTest, RefusalIsTransientOnlyIfTheMeasuredLoadFits) {
   EXPECT_TRUE(admission_.check_request(RequestClass::kJoin, 0).value().is_transient);
   admission_.set_state({.load = {{0.9, 0.5}}});
   EXPECT_FALSE(admission_.check_request(RequestClass::kJoin, 0).value().is_transient);
+}
+
+TEST_F(AdmissionTest, UndescribedMembersAreAssumedToCostAsMuchAsTheOthers) {
+  admission_.set_state({.load = {{0.7, 0.3}}, .member_count = 40});
+  size_t admitted_count = 0;
+  for (; !admission_.check_request(RequestClass::kJoin, 0); admission_.add_member())
+    ++admitted_count;
+  EXPECT_THAT(admitted_count, ::testing::AllOf(::testing::Ge(8), ::testing::Le(14)));
+}
+
+TEST_F(AdmissionTest, JoinsWaitForARoundWithTime) {
+  admission_.start_round(/*is_behind=*/true);
+  EXPECT_FALSE(admission_.has_time_for_join());
+  admission_.start_round(/*is_behind=*/false);
+  size_t started_count = 0;
+  for (; admission_.has_time_for_join(); admission_.add_member()) ++started_count;
+  EXPECT_EQ(started_count, 2);
 }
 
 TEST_F(AdmissionTest, ShedVideoRefusesJoinsAndLateAudioRefusesAll) {

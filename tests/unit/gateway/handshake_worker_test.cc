@@ -18,10 +18,11 @@ class HandshakeWorkerTest : public ::testing::Test {
   // Later jobs wait until `release_` has a value.
   void block_worker() {
     std::promise<void> start;
-    worker_.post_task([&, release = release_.get_future().share()] {
+    const auto wait_for_release = [&, release = release_.get_future().share()](bool) {
       start.set_value();
       release.wait();
-    });
+    };
+    worker_.post_tls_step(wait_for_release, /*is_first=*/true);
     start.get_future().wait();
   }
 
@@ -65,6 +66,16 @@ TEST_F(HandshakeWorkerTest, RunsResumptionsThenJoinsThenStandbys) {
   EXPECT_THAT(results_, ElementsAre("resumption 1", "resumption 2", "join", "standby"));
 }
 
+TEST_F(HandshakeWorkerTest, StandbyGetsEveryFourthTurn) {
+  block_worker();
+  first_.set_request_class(RequestClass::kStandby);
+  for (int index = 0; index < 2; ++index) post_job(first_, "s");
+  for (int index = 0; index < 7; ++index) post_job(second_, "j");
+  release_.set_value();
+  wait_for_results(9);
+  EXPECT_THAT(results_, ElementsAre("j", "j", "j", "s", "j", "j", "j", "s", "j"));
+}
+
 TEST_F(HandshakeWorkerTest, StandbyYieldsToMediaThatIsBehindAndDoesNotStarve) {
   worker_.set_media_behind(true);
   first_.set_request_class(RequestClass::kStandby);
@@ -72,7 +83,7 @@ TEST_F(HandshakeWorkerTest, StandbyYieldsToMediaThatIsBehindAndDoesNotStarve) {
   post_job(first_, "standby");
   wait_for_results(1);
   EXPECT_THAT(results_, ElementsAre("standby"));
-  EXPECT_GE(io::read_clock() - start_time, get_yield_duration(RequestClass::kStandby));
+  EXPECT_GE(io::read_clock() - start_time, HandshakeWorker::kMaxStandbyHold);
 }
 
 TEST_F(HandshakeWorkerTest, DestroyedStrandGetsNoResult) {
@@ -88,9 +99,28 @@ TEST_F(HandshakeWorkerTest, DestroyedStrandGetsNoResult) {
   EXPECT_THAT(results_, ElementsAre("other"));
 }
 
+TEST_F(HandshakeWorkerTest, RefusesTheOldestTlsHandshakeThatHasNotStarted) {
+  block_worker();
+  const auto post_step = [&](const std::string& name, bool is_first) {
+    const auto step = [this, name](bool is_refused) {
+      loop_.post([=, this] { results_.push_back((is_refused ? "refused " : "") + name); });
+    };
+    worker_.post_tls_step(step, is_first);
+  };
+  post_step("started", false);
+  for (size_t index = 0; index <= HandshakeWorker::kMaxFirstTlsStepCount; ++index)
+    post_step(std::to_string(index), true);
+  post_step("also started", false);
+  release_.set_value();
+  wait_for_results(HandshakeWorker::kMaxFirstTlsStepCount + 3);
+  results_.resize(4);
+  EXPECT_THAT(results_, ElementsAre("refused 0", "started", "also started", "1"));
+}
+
 TEST_F(HandshakeWorkerTest, HasALowerPriorityThanItsCreator) {
   std::promise<int> nice_value;
-  worker_.post_task([&] { nice_value.set_value(getpriority(PRIO_PROCESS, 0)); });
+  worker_.post_tls_step([&](bool) { nice_value.set_value(getpriority(PRIO_PROCESS, 0)); },
+                        /*is_first=*/true);
   EXPECT_EQ(nice_value.get_future().get(), std::min(getpriority(PRIO_PROCESS, 0) + 5, 19));
 }
 

@@ -217,11 +217,14 @@ TEST_P(VideoSchedulerTest, BacklogOfAStallNearCapacityLimitsNothing) {
   }
 }
 
-TEST_P(VideoSchedulerTest, RemovedBrowserLeavesNoWaitingVideo) {
+TEST_P(VideoSchedulerTest, VideoOfARemovedBrowserIsDiscarded) {
   run_for(1s, 0.5);
   run_for(150ms, 2);
   ASSERT_TRUE(scheduler_.has_waiting_video());
   browsers_.clear();
+  const uint64_t served_count = scheduler_.get_served_count();
+  scheduler_.run_round(now_, {});
+  EXPECT_EQ(scheduler_.get_served_count(), served_count);
   EXPECT_FALSE(scheduler_.has_waiting_video());
 }
 

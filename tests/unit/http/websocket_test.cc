@@ -181,8 +181,8 @@ TEST_F(WebSocketTest, ChecksAccessAndTheConnectionLimitBeforeTheUpgrade) {
 TEST_F(WebSocketTest, BlockedHandshakeRunnerDelaysNoOpenConnection) {
   asio::thread_pool runner(1);
   std::atomic<int> step_count = 0;
-  start_server({.tls = tls, .run_handshake_step = [&](std::function<void()> step) {
-                  asio::post(runner, std::move(step));
+  start_server({.tls = tls, .run_handshake_step = [&](HandshakeStep step, bool) {
+                  asio::post(runner, std::bind_front(std::move(step), false));
                   ++step_count;
                   step_count.notify_one();
                 }});
@@ -198,6 +198,17 @@ TEST_F(WebSocketTest, BlockedHandshakeRunnerDelaysNoOpenConnection) {
   Client opened_client = second_client.get();
   EXPECT_EQ(exchange_messages(opened_client, "open"), "b:open");
   server->stop();
+}
+
+TEST_F(WebSocketTest, RefusedHandshakeStepClosesOnlyItsConnection) {
+  std::atomic<int> first_step_count = 0;
+  start_server({.tls = tls, .run_handshake_step = [&](const HandshakeStep& step, bool is_first) {
+                  step(is_first && ++first_step_count == 1);
+                }});
+  EXPECT_THROW(connect_tls(), boost::system::system_error);
+  Client client = open_websocket();
+  EXPECT_EQ(exchange_messages(client, "open"), "a:open");
+  EXPECT_EQ(first_step_count, 2);
 }
 
 TEST_F(WebSocketTest, ClosesOnAnOversizedMessageOrAnException) {
