@@ -25,7 +25,6 @@ constexpr uint32_t kFeedbackSsrc = 1;
 constexpr uint32_t kVideoSsrcOffset = 10;
 constexpr uint8_t kRtxPayloadType = 97;
 constexpr uint8_t kRedPayloadType = 63;
-constexpr webrtc::ExtensionIds kExtensionIds{.mid = 4, .transport_sequence = 3, .audio_level = 1};
 // Speech at -30 dBov (RFC 6464).
 constexpr std::array<uint8_t, 1> kAudioLevel{0x80 | 30};
 constexpr const char* kCanonicalName = "participant";

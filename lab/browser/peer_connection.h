@@ -36,6 +36,9 @@ class PeerConnection {
  public:
   // The mids of the streams that it sends, indexed by is_video.
   static constexpr std::array<const char*, 2> kSendMids{"0", "1"};
+  // Those of its offers.
+  static constexpr webrtc::ExtensionIds kExtensionIds{
+      .mid = 4, .transport_sequence = 3, .audio_level = 1};
 
   // The references outlive the connection. Its video has the SSRC `audio_ssrc` + 10, and the
   // retransmissions have the next one.

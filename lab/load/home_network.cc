@@ -3,6 +3,8 @@
 #include <bit>
 #include <utility>
 
+#include "lab/browser/peer_connection.h"
+
 namespace listcast::lab {
 namespace {
 
@@ -164,14 +166,25 @@ void HomeNetwork::leave_uplink(const emulation::Packet& packet,
   datagram.destination = packet.destination;
 }
 
+bool HomeNetwork::detect_network_loss(EndpointIndex source, const ReceivedDatagram& received) {
+  const ClusterLayout& layout = context_.machine.layout;
+  const uint64_t path = uint64_t{source} << 32 | participant_;
+  if (source < layout.relay_count) return context_.loss_detector.detect_loss(path, received.bytes);
+  if (source >= layout.server_count || received.source != layout.nodes[source].client_address)
+    return false;
+  const auto mapping = std::ranges::find(mappings_, received.destination, &Mapping::public_address);
+  return mapping != mappings_.end() &&
+         context_.loss_detector.detect_srtp_loss(
+             path, mapping->local_port, browser::PeerConnection::kExtensionIds.transport_sequence,
+             received.bytes);
+}
+
 void HomeNetwork::handle_received_datagram(const ReceivedDatagram& received) {
   const std::optional<Remote> remote = find_remote(received.source);
   if (!remote) return;
   ++context_.received_datagram_count;
   const ClusterLayout& layout = context_.machine.layout;
-  if (layout.machines.is_distributed() && remote->endpoint < layout.relay_count &&
-      context_.loss_detector.detect_loss(uint64_t{remote->endpoint} << 32 | participant_,
-                                         received.bytes)) {
+  if (layout.machines.is_distributed() && detect_network_loss(remote->endpoint, received)) {
     context_.lossy_participants.insert(participant_);
   }
   Duration delay{};

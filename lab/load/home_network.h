@@ -77,6 +77,7 @@ class HomeNetwork final : public DatagramSink {
 
   std::optional<Remote> find_remote(const SocketAddress& address) const;
   Duration get_site_delay(size_t source_site, size_t destination_site) const;
+  bool detect_network_loss(EndpointIndex source, const ReceivedDatagram& received);
   void add_mapping(uint16_t local_port);
   Mapping* find_mapping(uint16_t local_port);
   void bind_address(Mapping& mapping);

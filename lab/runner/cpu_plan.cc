@@ -28,7 +28,9 @@ constexpr double kDirectPacketCost = 3;
 // The clients of a capped relay all duplicate, replay and connect to other relays at once.
 constexpr double kOverloadPacketCost = 2;
 // SRTP and its feedback cost the generator more than the SDK's link layer does.
-constexpr double kWebRtcPacketCost = 1.3;
+constexpr double kWebRtcPacketCost = 2.5;
+// A browser's standby, timers and signaling cost as much as this many members without media.
+constexpr double kWebRtcParticipantCost = 3;
 // A browser's join, with its standby, costs the generator as much as this many of the SDK's.
 constexpr double kWebRtcJoinCost = 4;
 // The initial joins leave a gateway's CPU mostly idle.
@@ -161,9 +163,11 @@ CpuPlan create_cpu_plan(const Scenario& scenario, const RunOptions& options,
       machines.is_distributed() ? cpu_count - 1 : cpu_count * (has_many_nodes(layout) ? 7 : 9) / 16;
   plan.client_count = participant_share * workload.get_participants().size();
   plan.generator_thread_count = options.generator_thread_count.value_or(round_thread_count(
-      participant_share * (home_link_packet_rate / kGeneratorPacketsPerSecond +
-                           workload.get_participants().size() / kGeneratorParticipantCount +
-                           join_rate / kGeneratorJoinsPerSecond),
+      participant_share *
+          (home_link_packet_rate / kGeneratorPacketsPerSecond +
+           (workload.get_participants().size() + (kWebRtcParticipantCost - 1) * webrtc_count) /
+               kGeneratorParticipantCount +
+           join_rate / kGeneratorJoinsPerSecond),
       generator_limit));
   const double proxy_packet_rate = node_share * relay_link_packet_rate;
   plan.proxy_thread_count = options.proxy_thread_count.value_or(round_thread_count(

@@ -109,6 +109,23 @@ TEST_F(GatewayTest, ProxyDelaysAndCountsBothDirectionsOfEachClientSocket) {
   EXPECT_EQ(proxy.get_counters(kRelay, kGateway).packet_count.get_value(), 2);
 }
 
+TEST(LossDetectorTest, FindsSkippedTransportSequenceNumbersOfEachConnection) {
+  LossDetector detector;
+  const auto detect_loss = [&](uint32_t connection_id, uint8_t sequence) {
+    rtp::ExtensionWriter extension;
+    extension.add_element(3, Bytes{0, sequence});
+    const Bytes ciphertext(100, 0xff);
+    Bytes datagram = rtp::encode_packet(
+        {.payload_type = 96, .extension = extension.get_extension(), .payload = ciphertext});
+    datagram[0] |= 0x20;  // Padding
+    return detector.detect_srtp_loss(/*path=*/1, connection_id, 3, datagram);
+  };
+  EXPECT_FALSE(detect_loss(1, 5));
+  EXPECT_FALSE(detect_loss(2, 9));
+  EXPECT_FALSE(detect_loss(1, 6));
+  EXPECT_TRUE(detect_loss(1, 8));
+}
+
 TEST(LabeledDeliveriesTest, ReportsOnlyTheGapsThatAReceiverCanSee) {
   const io::TemporaryDirectory directory;
   history::MediaWriter writer(directory.get_path(), "test");
