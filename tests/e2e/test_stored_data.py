@@ -1,8 +1,8 @@
 """The files that each earlier release wrote open whole. Never regenerate them.
 
 Each release-*/ holds a cluster that was killed during two calls and a key rotation, after a relay
-failure. expected.json is what that release's own API returned just before. 0.4.0 also has a kick
-from the call "ended", whose events no webhook has accepted.
+failure. expected.json is what that release's own API returned just before. From 0.4.0 on there is also a
+kick from the call "ended", whose events no webhook has accepted.
 """
 
 import json
@@ -31,7 +31,7 @@ def restore_files(release_directory: Path, cluster: Cluster) -> None:
         archive.extractall(cluster.directory)
 
 
-@pytest.fixture(scope="module", params=["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
+@pytest.fixture(scope="module", params=["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"])
 def release_directory(request: pytest.FixtureRequest) -> Path:
     return TEST_DIRECTORY / f"release-{request.param}"
 
@@ -92,11 +92,12 @@ def test_stored_members_leave_with_events(cluster: Cluster, release_directory: P
     receiver.shutdown()
 
 
+@pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])
 def test_stored_kick_still_revokes(
-    make_cluster: Callable[..., Cluster], namespace: object, tmp_path: Path
+    make_cluster: Callable[..., Cluster], namespace: object, tmp_path: Path, release: str
 ) -> None:
     """The namespace keeps this cluster apart from the fixture's, which has the same addresses."""
-    release_directory = TEST_DIRECTORY / "release-0.4.0"
+    release_directory = TEST_DIRECTORY / f"release-{release}"
     expected = json.loads((release_directory / "expected.json").read_bytes())
     cluster = make_cluster()
     restore_files(release_directory, cluster)
