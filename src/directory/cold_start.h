@@ -1,5 +1,5 @@
 // Whether the disks of a shard without a recovered majority may be merged. models/timeline.pml and
-// models/placement_change.pml have the argument.
+// models/step_cold_start.pml have the argument.
 #pragma once
 
 #include "directory/shard_state.h"

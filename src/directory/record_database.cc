@@ -8,6 +8,8 @@
 #include <sys/stat.h>
 #include <zlib.h>
 
+#include "directory/register_store.h"
+#include "directory/timeline.h"
 #include "io/sync_directory.h"
 
 namespace listcast::directory {
@@ -72,11 +74,27 @@ std::optional<int64_t> read_creation_id(const SQLite::Database& database) {
   return id == head.getColumn(kColumnIndex + 1).getInt64() ? std::optional(id) : std::nullopt;
 }
 
+struct FileIdentity {
+  std::optional<int64_t> creation_id;
+  // Only of a file whose creation id is 0.
+  std::string node_record;
+};
+
 // Empty without a log, and if the file is missing, is damaged or has had no checkpoint.
-std::optional<int64_t> read_creation_id_without_log(const std::filesystem::path& path) {
+FileIdentity read_identity_without_log(const std::filesystem::path& path) {
   if (!std::filesystem::exists(path) || !std::filesystem::exists(get_log_path(path))) return {};
   try {
-    return read_creation_id(*open_without_log(path));
+    const std::unique_ptr<SQLite::Database> database = open_without_log(path);
+    FileIdentity identity{read_creation_id(*database)};
+    if (identity.creation_id != 0) return identity;
+    SQLite::Statement record(*database,
+                             "SELECT value, checksum FROM records WHERE key = CAST(? AS BLOB)");
+    record.bind(1, kNodeKey);
+    if (record.executeStep() && compute_checksum(kNodeKey, record.getColumn(0).getString()) ==
+                                    record.getColumn(1).getUInt()) {
+      identity.node_record = record.getColumn(0).getString();
+    }
+    return identity;
   } catch (const SQLite::Exception& error) {
     if (!is_corruption(error)) throw;
     return {};
@@ -138,13 +156,14 @@ void RecordDatabase::open_database(StoredState& state) {
   state = {};
   bool is_complete = false;
   try {
-    const std::optional<int64_t> creation_id = read_creation_id_without_log(path_);
+    const auto [creation_id, node_record] = read_identity_without_log(path_);
     open_file(path_);
     check_format();
     read_records(state);
     // The log of another database can hold all of its pages.
     is_complete =
         has_read_all_records() && (!creation_id || creation_id == read_creation_id(*database_));
+    if (is_complete && !node_record.empty()) check_log(node_record, state);
     if (!is_complete && damage_.empty()) damage_ = "records are missing or outdated";
     state.is_current = check_records();
   } catch (const SQLite::Exception& error) {
@@ -214,6 +233,17 @@ void RecordDatabase::read_records(StoredState& state) {
     checksum_sum_ += row.checksum;
     state.entries.emplace(std::move(key), std::move(value));
   }
+}
+
+void RecordDatabase::check_log(const std::string& file_record, const StoredState& state) {
+  if (!is_unrelated_record(parse_stored_node({{{kNodeKey, file_record}}}),
+                           parse_stored_node(state)))
+    return;
+  sqlite3_db_config(database_->getHandle(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
+  throw UnusableDatabaseError(fmt::format(
+      "{} was not written for {}; delete it if that file is a restored copy, and otherwise empty "
+      "the data directory",
+      get_log_path(path_).string(), path_.string()));
 }
 
 bool RecordDatabase::has_read_all_records() const {

@@ -16,8 +16,8 @@ class Database;
 
 namespace listcast::directory {
 
-// The database cannot be used until an operator acts: it has an unknown format version, or another
-// process has it open.
+// The database cannot be used until an operator acts: it has an unknown format version or the
+// write-ahead log of another database, or another process has it open.
 struct UnusableDatabaseError : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
@@ -58,6 +58,8 @@ class RecordDatabase {
   void open_file(const std::filesystem::path& path);
   void check_format();
   void read_records(StoredState& state);
+  // Throws UnusableDatabaseError unless the node record in `state` can follow `file_record`.
+  void check_log(const std::string& file_record, const StoredState& state);
   bool has_read_all_records() const;
   // Replaces `state` with the file's records, if those are complete without the write-ahead log.
   // Returns whether they are.

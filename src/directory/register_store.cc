@@ -13,7 +13,6 @@
 namespace listcast::directory {
 namespace {
 
-constexpr std::string_view kNodeKey = "node";
 constexpr std::string_view kCallKeyPrefix = "call/";
 // At 10,000 ballots per second the ceiling is written about once a minute.
 constexpr uint64_t kCeilingStep = 1 << 20;
@@ -53,7 +52,7 @@ void mark_damaged(Shard& shard) {
 
 proto::StoredNode parse_stored_node(const StoredState& state) {
   proto::StoredNode node;
-  const auto entry = state.entries.find(std::string(kNodeKey));
+  const auto entry = state.entries.find(kNodeKey);
   if (entry == state.entries.end() || !node.ParseFromString(entry->second)) node.Clear();
   return node;
 }
@@ -461,7 +460,7 @@ void RegisterStore::start_batch() {
   directory_id_.store_id(node);
   node.set_disk_id(disk_id_);
   if (std::exchange(has_damage_entry_, false)) writes.push_back({kDamageKey});
-  writes.push_back({std::string(kNodeKey), node.SerializeAsString()});
+  writes.push_back({kNodeKey, node.SerializeAsString()});
   for (const uint32_t index : std::exchange(dirty_shards_, {})) {
     const Shard& shard = *context_.shard_table[index];
     proto::StoredShard stored;

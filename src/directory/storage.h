@@ -9,6 +9,8 @@
 
 namespace listcast::directory {
 
+// The entry with the proto::StoredNode.
+inline constexpr const char* kNodeKey = "node";
 // A storage that has lost entries adds this key, atomically with its repair. The replica erases it.
 inline constexpr const char* kDamageKey = "damaged";
 

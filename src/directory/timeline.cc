@@ -11,6 +11,18 @@ bool is_intact(const proto::StoredNode& node, const proto::StoredShard& shard, b
          std::ranges::count(shard.handover().previous_names(), node.name()) > 0;
 }
 
+proto::Timeline list_lineages(const proto::StoredNode& node) {
+  proto::Timeline timeline = make_timeline(node.lineage_id());
+  for (const proto::StoredNode::Peer& peer : node.peers()) {
+    add_timeline_id(timeline, peer.seen_position().lineage_id());
+    // Every list begins with 0.
+    for (const uint64_t id : peer.seen_position().ended_lineage_ids()) {
+      if (id != 0) add_timeline_id(timeline, id);
+    }
+  }
+  return timeline;
+}
+
 }  // namespace
 
 void add_timeline_id(proto::Timeline& timeline, uint64_t id) {
@@ -34,17 +46,16 @@ proto::Timeline derive_timeline(const proto::StoredNode& node, const proto::Stor
   if (!is_intact(node, shard, is_replica)) return {};
   // Release 0.4.0 stored no directory id, and the releases before it no lineage id either.
   proto::Timeline timeline =
-      make_timeline(node.directory_id() != 0 ? node.directory_id() : node.lineage_id());
+      node.directory_id() != 0 ? make_timeline(node.directory_id()) : list_lineages(node);
   timeline.set_is_derived(true);
-  if (node.directory_id() != 0) return timeline;
-  for (const proto::StoredNode::Peer& peer : node.peers()) {
-    add_timeline_id(timeline, peer.seen_position().lineage_id());
-    // Every list begins with 0.
-    for (const uint64_t id : peer.seen_position().ended_lineage_ids()) {
-      if (id != 0) add_timeline_id(timeline, id);
-    }
-  }
   return timeline;
+}
+
+bool is_unrelated_record(const proto::StoredNode& earlier, const proto::StoredNode& later) {
+  // Each reboot changes the node's own lineage, so only those of its peers link the two.
+  return later.position() < earlier.position() ||
+         (earlier.lineage_id() != 0 && !earlier.peers().empty() &&
+          are_timelines_different(list_lineages(earlier).ids(), list_lineages(later).ids()));
 }
 
 }  // namespace listcast::directory

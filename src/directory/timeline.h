@@ -26,4 +26,7 @@ proto::Timeline make_timeline(uint64_t id);
 proto::Timeline derive_timeline(const proto::StoredNode& node, const proto::StoredShard& shard,
                                 bool is_replica);
 
+// Whether a node's record shows that it is no later state of the disk that held `earlier`.
+bool is_unrelated_record(const proto::StoredNode& earlier, const proto::StoredNode& later);
+
 }  // namespace listcast::directory

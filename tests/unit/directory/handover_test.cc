@@ -1,6 +1,5 @@
 // Nodes that die, or lose their disks, while a shard moves to other replicas.
-#include "tests/support/known_issue.h"
-#include "tests/unit/directory/placement_fixture.h"
+#include "tests/unit/directory/recovery_fixture.h"
 
 namespace listcast::directory {
 namespace {
@@ -135,7 +134,7 @@ TEST_P(HandoverTest, EmptyNodeStandsInForALeavingReplicaThatIsLost) {
   EXPECT_THAT(read_identities(added), ElementsAre("alice"));
 }
 
-using StepTest = PlacementFixture;
+using StepTest = RecoveryFixture;
 
 // Five nodes hold one shard, and go to three replicas and back.
 class ReversalTest : public PlacementFixture {
@@ -340,12 +339,11 @@ TEST_F(StepTest, RebootIntoARemovalKeepsAJoinThatOnlyTheRemovedNodeHas) {
   EXPECT_THAT(read_identities(replicas[1]), ElementsAre("alice"));
 }
 
-TEST_F(StepTest, KnownIssueRestoreFromBeforeARemovalWaitsForTheRemovedNode) {
+TEST_F(StepTest, RestoreFromBeforeARemovalNeedsNoRemovedNode) {
   start_cluster(4, 3, 1);
   save_join("alice");
   const std::vector<StoredState> backups = copy_disks();
   const std::vector<size_t> replicas = list_replicas();
-  const ReplicaOptions previous_options = make_options(replicas[0]);
   remove_node(replicas[0]);
   erase_disk(replicas[0]);
   for (const size_t node : list_replicas()) {
@@ -353,9 +351,8 @@ TEST_F(StepTest, KnownIssueRestoreFromBeforeARemovalWaitsForTheRemovedNode) {
     nodes[node].disk = backups[node];
     start_node(node);
   }
-  const bool has_recovered = wait_until([&] { return is_available(replicas[1]); }, 10s);
-  testing::expect_known_issue([&] { EXPECT_TRUE(has_recovered); });
-  start_node(replicas[0], previous_options);
+  EXPECT_FALSE(wait_until([&] { return is_available(replicas[1]); }, 3s));
+  restore_shard(0, export_shard(0));
   EXPECT_THAT(read_identities(replicas[1]), ElementsAre("alice"));
 }
 

@@ -11,7 +11,7 @@
 #include <future>
 
 #include "directory/disk_storage.h"
-#include "tests/support/known_issue.h"
+#include "directory/replication.pb.h"
 
 namespace listcast::directory {
 namespace {
@@ -166,9 +166,10 @@ TEST_F(RecordDatabaseTest, LogOfAnEmptyStartDoesNotReplaceARestoredFile) {
   }
 }
 
-TEST_F(RecordDatabaseTest, KnownIssueLogOfAnEarlierReleaseReplacesItsRestoredFile) {
-  // Release 0.4.0 stored no creation id.
-  const auto start_empty = [&](const std::string& key) {
+// Release 0.4.0 stored no creation id.
+class EarlierDatabaseTest : public RecordDatabaseTest {
+ protected:
+  void start_empty() {
     database.reset();
     filesystem::remove(file);
     {
@@ -181,18 +182,54 @@ TEST_F(RecordDatabaseTest, KnownIssueLogOfAnEarlierReleaseReplacesItsRestoredFil
           "INSERT INTO head VALUES (0, 0, 0)");
     }
     reopen();
-    database->write_transaction({{key, "1"}});
-  };
-  start_empty("a");
+  }
+
+  void write_node(uint64_t lineage_id, uint64_t peer_lineage_id, uint64_t position) {
+    proto::StoredNode node;
+    node.set_lineage_id(lineage_id);
+    node.set_position(position);
+    node.add_peers()->mutable_seen_position()->set_lineage_id(peer_lineage_id);
+    database->write_transaction({{kNodeKey, node.SerializeAsString()}});
+  }
+
+  // Leaves the current log beside the file in `backup`.
+  void restore_file(const filesystem::path& backup) {
+    filesystem::copy(data / "directory.sqlite-wal", backup);
+    database.reset();
+    copy_path(backup, data);
+  }
+};
+
+TEST_F(EarlierDatabaseTest, LogOfAnotherDatabaseIsRefusedAndChangesNothing) {
+  // All nodes have started empty, or only this one.
+  for (const auto& [peer_lineage_id, position] : {std::pair(4, 200), std::pair(2, 50)}) {
+    start_empty();
+    write_node(1, 2, 100);
+    database->write_transaction({{"a", "1"}});
+    database.reset();
+    copy_path(data, root / "backup");
+    start_empty();
+    write_node(3, peer_lineage_id, position);
+    restore_file(root / "backup");
+    EXPECT_THAT([&] { reopen(); }, ::testing::ThrowsMessage<UnusableDatabaseError>(
+                                       ::testing::HasSubstr("directory.sqlite-wal")));
+    filesystem::remove(data / "directory.sqlite-wal");
+    reopen();
+    EXPECT_EQ(state.entries["a"], "1");
+  }
+}
+
+TEST_F(EarlierDatabaseTest, OwnLogFromAfterARebootIsApplied) {
+  start_empty();
+  write_node(1, 2, 100);
   database.reset();
   copy_path(data, root / "backup");
-  start_empty("b");
-  filesystem::copy(data / "directory.sqlite-wal", root / "backup");
-  database.reset();
-  copy_path(root / "backup", data);
   reopen();
-  EXPECT_EQ(state.entries.size(), 1);
-  testing::expect_known_issue([&] { EXPECT_EQ(state.entries, (Entries{{"a", "1"}})); });
+  write_node(3, 2, 100);
+  database->write_transaction({{"a", "1"}});
+  restore_file(root / "backup");
+  reopen();
+  EXPECT_EQ(state.entries["a"], "1");
 }
 
 TEST_F(RecordDatabaseTest, OwnLogIsAppliedBeforeAndAfterTheFirstCheckpoint) {
