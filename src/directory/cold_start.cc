@@ -51,25 +51,23 @@ Names list_lost_disks(const std::vector<std::string>& replica_names, const Disks
   return lost_names;
 }
 
-Names list_divergent_disks(Disks disks) {
-  std::erase_if(disks, [](const auto& disk) { return !disk.second.timeline.is_intact(); });
-  std::map<std::string, size_t> conflict_counts;
-  size_t min_count = disks.size();
+std::optional<StoppedShard> compare_timelines(const Shard& shard, Disks disks) {
+  std::erase_if(disks, [](const auto& disk) {
+    return !disk.second.timeline.is_intact() || disk.second.timeline.ids().empty();
+  });
+  StoppedShard stop{shard.index, StopReason::kTimelinesDiffer};
+  bool has_conflict = false;
   for (const auto& [name, disk] : disks) {
-    const proto::Timeline& timeline = disk.timeline;
-    conflict_counts[name] = std::ranges::count_if(disks, [&](const auto& other) {
-      return are_timelines_different(timeline.ids(), other.second.timeline.ids());
-    });
-    min_count = std::min(min_count, conflict_counts[name]);
+    stop.node_names.push_back(name);
+    // The disks of one timeline get the same time.
+    int64_t& time_ms = stop.timeline_start_times_ms[name];
+    for (const auto& [other_name, other] : disks) {
+      const bool is_different = are_timelines_different(disk.timeline.ids(), other.timeline.ids());
+      has_conflict |= is_different;
+      if (!is_different) time_ms = std::max(time_ms, other.timeline.start_time_ms());
+    }
   }
-  Names conflicting_names;
-  Names outside_names;
-  for (const auto& [name, count] : conflict_counts) {
-    if (count > 0) conflicting_names.insert(name);
-    if (count > min_count) outside_names.insert(name);
-  }
-  // A disk of the only largest group conflicts with exactly the disks outside it.
-  return outside_names.size() == min_count ? outside_names : conflicting_names;
+  return has_conflict ? std::optional(stop) : std::nullopt;
 }
 
 }  // namespace
@@ -77,8 +75,7 @@ Names list_divergent_disks(Disks disks) {
 std::optional<StoppedShard> check_cold_start(const Shard& shard,
                                              const std::vector<std::string>& replica_names,
                                              const Disks& disks, bool is_settled) {
-  if (const Names names = list_divergent_disks(disks); !names.empty())
-    return StoppedShard{shard.index, StopReason::kTimelinesDiffer, {names.begin(), names.end()}};
+  if (std::optional<StoppedShard> stop = compare_timelines(shard, disks)) return stop;
   if (const Names names = list_lost_disks(replica_names, disks, is_settled); !names.empty())
     return StoppedShard{shard.index, StopReason::kTooFewIntactDisks, {names.begin(), names.end()}};
   return std::nullopt;

@@ -360,6 +360,7 @@ void RegisterStore::install_shard(Shard& shard, const ShardInstallation& install
   revoke_recovery(shard);
   replace_content(shard, installation.content, make_timeline(installation.timeline_id));
   shard.timeline.set_is_installed(true);
+  shard.timeline.set_start_time_ms(context_.get_wall_time().time_since_epoch() / 1ms);
 }
 
 void RegisterStore::revoke_recovery(Shard& shard) {

@@ -32,9 +32,11 @@ enum class StopReason : uint8_t {
 struct StoppedShard {
   uint32_t index = 0;
   StopReason reason{};
-  // The nodes whose disks are not intact. For kTimelinesDiffer, those outside the largest group
-  // with one timeline, or all that have a timeline if no group is the largest.
+  // The nodes whose disks are not intact. For kTimelinesDiffer, all that have a timeline: most of
+  // them may be wrong.
   std::vector<std::string> node_names;
+  // For kTimelinesDiffer: the Unix time at which each one's timeline began, or 0 if unknown.
+  std::map<std::string, int64_t> timeline_start_times_ms;
 };
 
 // One disk's copy of a shard. See timeline.h.

@@ -32,6 +32,7 @@ void add_timeline_id(proto::Timeline& timeline, uint64_t id) {
 void merge_timeline(proto::Timeline& timeline, const proto::Timeline& other) {
   for (const uint64_t id : other.ids()) add_timeline_id(timeline, id);
   timeline.set_is_derived(timeline.is_derived() || other.is_derived());
+  timeline.set_start_time_ms(std::max(timeline.start_time_ms(), other.start_time_ms()));
 }
 
 proto::Timeline make_timeline(uint64_t id) {

@@ -51,6 +51,7 @@ void TimelineRotation::handle_change(NodeIndex sender, Shard& shard,
     shard.timeline.clear_ids();
     shard.timeline.clear_is_derived();
     shard.timeline.clear_is_installed();
+    shard.timeline.set_start_time_ms(context_.get_wall_time().time_since_epoch() / 1ms);
   }
   add_timeline_id(shard.timeline, change.timeline_id());
   shard.rotation_phase =

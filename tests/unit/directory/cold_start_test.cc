@@ -107,7 +107,7 @@ TEST_F(ColdStartTest, TwoDisksFromBeforeTheLastColdStartDoNotOutvoteTheThird) {
   restore_disks(backups);
   save_join("new");
   for (const size_t node : {0, 1}) restore_disk(node, backups[node]);
-  check_stop(0, StopReason::kTimelinesDiffer, {2});
+  check_timelines_differ(0, {0, 1});
 }
 
 // The parameter is the number of replicas.
@@ -224,7 +224,7 @@ class AbandonedBackupTest : public RecoveryFixture {
   }
 
   void check_stop_until_disk_is_emptied() {
-    for (const size_t node : {0, 1}) check_stop(node, StopReason::kTimelinesDiffer, {0});
+    for (const size_t node : {0, 1}) check_timelines_differ(node, {0});
     restore_disk(0, {});
     check_only_new_call_exists();
   }

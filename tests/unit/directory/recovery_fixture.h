@@ -1,6 +1,8 @@
 // Replaces the disks of a running directory, and acts as its operator.
 #pragma once
 
+#include <ranges>
+
 #include "directory/register_store.h"
 #include "tests/unit/directory/placement_fixture.h"
 
@@ -77,6 +79,19 @@ class RecoveryFixture : public PlacementFixture {
     for (const StoppedShard& shard : status.stopped_shards) {
       EXPECT_EQ(shard.reason, reason);
       EXPECT_THAT(shard.node_names, ::testing::UnorderedElementsAreArray(names));
+    }
+  }
+
+  // All three disks are named, and those of `earlier_nodes` precede the latest timeline.
+  void check_timelines_differ(size_t node, const std::vector<size_t>& earlier_nodes) {
+    check_stop(node, StopReason::kTimelinesDiffer, {0, 1, 2});
+    for (const StoppedShard& shard : get_status(node).stopped_shards) {
+      const auto& times_ms = shard.timeline_start_times_ms;
+      const int64_t latest_time_ms = std::ranges::max(std::views::values(times_ms));
+      for (size_t index = 0; index < nodes.size(); ++index) {
+        EXPECT_EQ(times_ms.at(nodes[index].name) < latest_time_ms,
+                  std::ranges::count(earlier_nodes, index) > 0);
+      }
     }
   }
 

@@ -93,7 +93,7 @@ TEST_P(ReleaseTest, UpgradeWithoutARebootFencesEveryEarlierFile) {
   cut_power(1);
   restore_disk(0, disks[0]);
   start_node(1);
-  check_stop(0, StopReason::kTimelinesDiffer, {0});
+  check_timelines_differ(0, {0});
   restore_disk(0, {});
   check_only_new_call_exists();
 }
@@ -126,19 +126,19 @@ TEST_F(UpgradeTest, ForeignDiskWithoutADirectoryIdIsNotMerged) {
   save_join("new");
   const std::vector<StoredState> disks = copy_disks_of_release(4);
   for (const size_t node : {0, 1, 2}) restore_disk(node, node == 0 ? foreign_disk : disks[node]);
-  check_stop(1, StopReason::kTimelinesDiffer, {0});
+  check_timelines_differ(1, {});
   restore_disk(0, {});
   check_only_new_call_exists();
 }
 
-TEST_F(UpgradeTest, DiskWithoutACommonLineageIsNamedAndARestoreKeepsEveryCall) {
+TEST_F(UpgradeTest, DiskWithoutACommonLineageStopsAndARestoreKeepsEveryCall) {
   start_cluster();
   save_calls();
   const StoredState old_disk = copy_disks_of_release(4)[2];
   for (int count = 0; count < 6; ++count) restore_disks(copy_disks());
   const std::vector<StoredState> disks = copy_disks_of_release(4);
   for (const size_t node : {0, 1, 2}) restore_disk(node, node == 2 ? old_disk : disks[node]);
-  check_stop(0, StopReason::kTimelinesDiffer, {2});
+  check_timelines_differ(0, {});
   for (uint32_t index = 0; index < config->directory.shard_count; ++index)
     restore_shard(index, export_shard(index));
   check_all_calls_exist();
