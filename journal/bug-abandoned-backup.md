@@ -44,3 +44,5 @@ By the code, the third cause therefore remains between two lineages that both be
 
 **Open (T46-2).** While a node still runs 0.4.0, an epoch is only a counter, and an independent tester lost 20 of 20 joins in this sequence, as with 0.4.0. Epochs that followed the clock during the upgrade prevented that, but caused T41-4.
 `KnownIssueAbandonedBackupIsMergedAfterTheClocksWereAhead` shows the same cause; no test has this trigger.
+
+**Superseded.** [Timelines](directory-timelines.md) replace the inference of this entry, and its tests.

@@ -37,3 +37,5 @@ A shard in a step no longer counts. `RestoreFromBeforeAStepRemovesTheMembersOfAL
 The tester's script gives 0 of 30 for both kinds of step, in one run each.
 
 **T41-5 (open, part of the known issue).** All 17 calls that had just begun ended within 190 s, probably by their members' locator updates. All 17 that were 190 s old waited for their disks.
+
+**Superseded.** [Timelines](directory-timelines.md) replace the inference of this entry, and its tests.

@@ -24,3 +24,5 @@ processes, the id was drawn too early and the last node set its disk aside. `par
 The tester's `restore/other_clusters_backup_overwrites_calls.py` is refused by name, and `own_backup_after_rebuild.py` loses 0 of 24.
 
 **Cost.** Three stored fields, and one in the challenge. A backup from before the upgrade counts as an empty disk unless all nodes are restored.
+
+**Superseded.** [Timelines](directory-timelines.md) replace the inference of this entry, and its tests.

@@ -32,3 +32,5 @@ The testers' scripts for T20-4, T20-7, T20-8, T22-1, T25-1 and T25-2 pass. That 
 No document promises a downgrade, and taking the id from one witness would also admit a foreign 0.4.0 backup. `KnownIssueRebootIntoASecondUpgradeWaitsForADowngradedPeer` shows it.
 
 All four were [fixed later](bug-mixed-backups.md).
+
+**Superseded.** [Timelines](directory-timelines.md) replace the inference of this entry, and its tests.

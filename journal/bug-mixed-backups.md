@@ -40,3 +40,5 @@ Some restores that were decided by a guess now block until an operator acts: a f
 A recovered majority of such very old backups that holds every shard archives the newer disks, as it would foreign ones.
 
 **T32-6, open.** An independent tester restored one such old backup beside two recent ones of 0.4.0, which blocks. Letting the two outvote it would also let two old backups archive a current disk after its reboot.
+
+**Superseded.** [Timelines](directory-timelines.md) replace the inference of this entry, and its tests.

@@ -11,3 +11,5 @@ A timeout only sets how late that node has to be. `RebootIntoARemovalKeepsAJoinT
 **Changed.** `status` names both causes, and says how to start the node on another machine. The manual says to take new backups after a step.
 
 **Test.** `KnownIssueRestoreFromBeforeARemovalWaitsForTheRemovedNode`, which also checks that the remedy loses nothing.
+
+**Later.** `listcast directory restore` installs the shard under the current placement, without the removed node (`RestoreFromBeforeARemovalNeedsNoRemovedNode`). Copied files still wait.

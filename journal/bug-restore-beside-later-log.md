@@ -26,3 +26,9 @@ An id in the file's header would find only a log that holds the header page, and
 
 **Open (T46-3).** The tester confirmed the limit of two databases of 0.4.0: 40 of 40 calls (`KnownIssueLogOfAnEarlierReleaseReplacesItsRestoredFile`). Not tried: adding the id to an old database at its first start, which
 would still leave a log that 0.4.0 wrote.
+
+**Fix of T46-3.** Without a creation id, the node's own record is read with and without the log. A log of the same database never lowers the durable position, and knows one of the file's lineages.
+Otherwise the node refuses to start, and changes neither file. Discarding the log would be wrong if every peer has rebooted five times since the last checkpoint, which also leaves no common lineage.
+`LogOfAnotherDatabaseIsRefusedAndChangesNothing` fails without the check.
+
+**Limit.** A log of another database passes if its position is higher, and its node has no peers or knows the same lineages of them. In the second case those peers kept their disks.

@@ -11,3 +11,5 @@ that placement. A majority would not do: four new nodes outnumber three old ones
 The tester's `operator/add_three_directories_at_once.py`: 0 of 96 calls are denied or admit a kicked token.
 
 **Cost.** The first start waits for all directory nodes, not only a shard's replicas. `status` names the missing ones. A disk that no directory has used takes any placement, so a dead one can be removed.
+
+**Superseded.** [Timelines](directory-timelines.md) replace the inference of this entry, and its tests.

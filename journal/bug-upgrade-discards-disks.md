@@ -31,3 +31,5 @@ every node, and one has data. `UpgradeOfSingleReplicasEndsWithAnEmptyFirstNode` 
 It was [fixed later](bug-mixed-backups.md). The first attempt failed: a disk without an id was archived only if each of its shards had a replica with the id whose disk did not start empty, and otherwise took the id.
 The same condition in the other direction would let two disks archive in reliance on each other, so disks without an id made no disk foreign, and took its id if they might have been restored themselves.
 That passed 400 seeded restores, but [merged foreign disks and blocked nodes](bug-foreign-disk-in-an-upgrade.md), and was undone.
+
+**Superseded.** [Timelines](directory-timelines.md) replace the inference of this entry, and its tests.

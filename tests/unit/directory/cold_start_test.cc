@@ -382,6 +382,18 @@ TEST_F(ColdStartTest, RestoreStartsNoShardBeforeItHasReachedEveryReplica) {
   check_only_new_call_exists();
 }
 
+// The disks are in the state that a power loss just after the copies would have left.
+TEST_F(ColdStartTest, KnownIssueCopiesOfMostDisksLookLikeAPowerLoss) {
+  start_cluster();
+  save_join("alice");
+  cut_power(2);
+  const std::vector<StoredState> copies = copy_disks();
+  save_join("bob");
+  restore_disks(copies);
+  const std::vector<std::string> identities = read_identities(0);
+  testing::expect_known_issue([&] { EXPECT_THAT(identities, ElementsAre("alice", "bob")); });
+}
+
 // The rebooted node cannot tell its disk from a backup that lacks changes of the dead node.
 TEST_F(ColdStartTest, KnownIssueRebootBesideADeadNodeBlocksTheShard) {
   start_cluster();
