@@ -80,10 +80,11 @@ bool RelayLosses::is_loss_explained(const Flow& flow, const FaultModel::Path& pa
                                     int64_t send_ns) const {
   using enum history::HopKind;
   const Interval flight{send_ns, send_ns + kFlightNs};
-  for (const std::string& gateway : {path.ingress_gateway, path.egress_gateway}) {
-    if (drops_->has_drop({kRelay, 0, gateway}, flight) ||
-        drops_->has_relay_link_drop(gateway, flight))
-      return true;
+  for (const history::Hop& hop : {history::Hop{kRelay, 0, path.ingress_gateway},
+                                  {kRelayLink, 0, path.ingress_gateway, path.ingress},
+                                  {kRelayLink, 0, path.egress, path.egress_gateway},
+                                  {kRelay, 0, path.egress_gateway}}) {
+    if (drops_->has_drop(hop, flight)) return true;
   }
   return has_home_link_drop(flow, send_ns) || drops_->has_drop({kRelay, 0, path.ingress}, flight) ||
          drops_->has_drop({kRelay, 0, path.egress}, flight) ||

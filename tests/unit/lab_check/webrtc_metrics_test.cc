@@ -116,5 +116,14 @@ TEST_F(WebRtcMetricsTest, JudgesBlameOnAGatewayAndItsLinks) {
   EXPECT_EQ(measure_metric(kAdjacentLinkBlameCount), 2);
 }
 
+TEST_F(WebRtcMetricsTest, LossOnAnotherLinkOfAGatewayDoesNotHideItsOwnDrops) {
+  events.add_event(history::HopSample{
+      12 * kSecond, 9 * kSecond, {HopKind::kRelayLink, 0, "g1", "r2"}, 1000, 30});
+  events.add_event(history::Verdict{12 * kSecond, {HopKind::kRelay, 0, "g1"}});
+  EXPECT_EQ(measure_metric(kFalseBlameCount), 1);
+  drop_packets(0, 1, 10, 11);
+  EXPECT_EQ(measure_metric(kFalseBlameCount), 0);
+}
+
 }  // namespace
 }  // namespace listcast::lab::check
