@@ -10,6 +10,7 @@
 #include "io/clock.h"
 #include "lab/network/batch_sender.h"
 #include "lab/network/socket_group.h"
+#include "lab/nodes/directory_start.h"
 
 namespace listcast::bench {
 namespace {
@@ -49,7 +50,13 @@ NodeGroup::NodeGroup(uint32_t node_count, uint32_t replica_count, Duration round
   for (const cluster::DirectoryNode& node : cluster_.config.directories) {
     processes_.emplace_back(settings, "directory", node.name).start_process();
   }
-  for (size_t index = 0; index < node_count; ++index) wait_until_ready(index);
+  const TimePoint end = io::read_clock() + kReadinessTimeout;
+  for (size_t ready_count = 0; ready_count < node_count; std::this_thread::sleep_for(20ms)) {
+    if (io::read_clock() > end) throw std::runtime_error("the new directory is not ready");
+    ready_count = 0;
+    for (size_t index = 0; index < node_count; ++index)
+      ready_count += lab::advance_directory_start(make_admin_client(cluster_, index)) ? 1 : 0;
+  }
 }
 
 void NodeGroup::set_paused(bool is_paused) {

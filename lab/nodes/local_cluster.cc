@@ -5,6 +5,7 @@
 #include "cluster/cluster_file.h"
 #include "cluster/keys_file.h"
 #include "lab/nodes/cluster_generation.h"
+#include "lab/nodes/directory_start.h"
 #include "lab/nodes/gateway_hops.h"
 #include "lab/nodes/socket_drops.h"
 
@@ -69,6 +70,10 @@ admin::AdminClient LocalCluster::create_admin_client(const SocketAddress& addres
 }
 
 std::optional<std::string> LocalCluster::find_unready_node() {
+  for (const NodeLayout& node : std::span(layout_.nodes).subspan(ready_count_)) {
+    if (node.role == NodeRole::kDirectory && layout_.is_local(node))
+      advance_directory_start(create_admin_client(node.admin_address));
+  }
   for (; ready_count_ < layout_.nodes.size(); ++ready_count_) {
     const NodeLayout& node = layout_.nodes[ready_count_];
     if (!create_admin_client(node.admin_address).is_ready()) return node.name;

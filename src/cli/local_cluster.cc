@@ -6,9 +6,11 @@
 #include <fstream>
 
 #include "cli/common_options.h"
+#include "cli/directory_init.h"
 #include "cli/state_directory.h"
 #include "cli/table.h"
 #include "cluster/cluster_file.h"
+#include "cluster/keys_file.h"
 #include "cluster/reload.h"
 #include "gateway/gateway_config.h"
 #include "io/clock.h"
@@ -84,6 +86,17 @@ std::vector<std::string> LocalCluster::reap_nodes() {
 }
 
 std::optional<std::string> LocalCluster::find_unready_node() {
+  if (!is_directory_initialized_) {
+    const DirectoryNodes directory(config_,
+                                   cluster::load_cluster_keys(state_directory_ / kKeysFileName));
+    const std::vector<monitor::NodeReport> reports = directory.inspect_nodes();
+    if (const auto report = std::ranges::find_if_not(reports, has_disk_report);
+        report != reports.end()) {
+      return directory.get_name(report - reports.begin());
+    }
+    initialize_directory(directory, 0s);
+    is_directory_initialized_ = true;
+  }
   const std::vector<NodeSummary> nodes = list_nodes(config_);
   for (; ready_count_ < nodes.size(); ++ready_count_) {
     const NodeSummary& node = nodes[ready_count_];

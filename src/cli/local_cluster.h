@@ -24,7 +24,8 @@ class LocalCluster {
 
   // Returns one message for each node that has exited since the last call.
   std::vector<std::string> reap_nodes();
-  // Returns the name of the first node whose /readyz has not yet succeeded.
+  // Returns the name of the first node whose /readyz has not yet succeeded. Initializes the
+  // directory once all its nodes run, unless one has data.
   std::optional<std::string> find_unready_node();
 
   const cluster::ClusterConfig& get_config() const { return config_; }
@@ -38,6 +39,7 @@ class LocalCluster {
   cluster::ClusterConfig config_;
   std::map<std::string, io::ChildProcess> processes_;
   size_t ready_count_ = 0;
+  bool is_directory_initialized_ = false;
 };
 
 }  // namespace listcast::cli

@@ -41,7 +41,30 @@ std::vector<monitor::ShardBlocker> find_blockers(const cluster::ClusterConfig& c
   reports.resize(std::ranges::count_if(nodes, is_directory));
   if (summarize_reports(reports) == ExitCode::kSuccess) return {};
   if (reports.size() < config.directories.size()) reports = inspect_directories(config, files);
-  return monitor::assess_shards(config, reports).blockers;
+  std::vector<monitor::ShardBlocker> blockers = monitor::assess_shards(config, reports).blockers;
+  // Beside a healthy majority such a disk blocks no shard, but its node never becomes ready.
+  for (size_t index = 0; index < reports.size(); ++index) {
+    const auto blocker = monitor::diagnose_foreign_disk(reports, index);
+    if (blocker && std::ranges::count(blockers, blocker->node, &monitor::ShardBlocker::node) == 0)
+      blockers.push_back(*blocker);
+  }
+  return blockers;
+}
+
+// Consecutive blockers share the line of their action.
+std::string format_blockers(const std::vector<monitor::ShardBlocker>& blockers) {
+  std::string text;
+  for (size_t index = 0; index < blockers.size(); ++index) {
+    const monitor::ShardBlocker& blocker = blockers[index];
+    text +=
+        fmt::format("\n{} {}: {}.", blocker.node,
+                    blocker.shard_count == 0 ? "serves no shard"
+                                             : fmt::format("blocks {} shards", blocker.shard_count),
+                    blocker.cause);
+    if (index + 1 == blockers.size() || blockers[index + 1].action != blocker.action)
+      text += fmt::format("\n  {}\n", blocker.action);
+  }
+  return text;
 }
 
 class StatusCommand final : public Command {
@@ -90,10 +113,7 @@ class StatusCommand final : public Command {
     const auto ready_count = std::ranges::count(reports, "ready", &NodeReport::state);
     std::string text = fmt::format("{}\n{} of {} nodes of cluster {} are ready\n",
                                    format_table(rows), ready_count, nodes.size(), config.name);
-    for (const monitor::ShardBlocker& blocker : blockers) {
-      text += fmt::format("\n{} blocks {} shards: {}.\n  {}\n", blocker.node, blocker.shard_count,
-                          blocker.cause, blocker.action);
-    }
+    text += format_blockers(blockers);
     options_.print_result({{"name", config.name},
                            {"ready_count", ready_count},
                            {"nodes", entries},

@@ -27,7 +27,6 @@ struct PeerView {
   bool is_reached = false;
   bool is_disk_stalled = false;
   bool has_placement_mismatch = false;
-  bool has_directory_mismatch = false;
   std::vector<std::string> disconnected_peers;
 };
 
@@ -42,14 +41,18 @@ PeerView collect_peer_view(std::span<const NodeReport> reports, const std::strin
         view.is_reached = true;
       } else if (peer.at("placement_mismatch")) {
         view.has_placement_mismatch = true;
-      } else if (peer.value("directory_mismatch", false)) {
-        view.has_directory_mismatch = true;
-      } else {
+      } else if (!peer.value("directory_mismatch", false)) {
         view.disconnected_peers.push_back(report.status.at("name"));
       }
     }
   }
   return view;
+}
+
+// Returns null if the node has reported none.
+json get_directory_id(const NodeReport& report) {
+  const json::json_pointer path("/disk/directory_id");
+  return report.status.contains(path) ? report.status.at(path) : json();
 }
 
 bool is_unreachable(const NodeReport& report, const PeerView& view) {
@@ -84,12 +87,7 @@ std::optional<ShardBlocker> diagnose_node(const cluster::ClusterConfig& config,
                                     "listcast-directory@{}`.",
                                     node.name));
   }
-  if (view.has_directory_mismatch && !view.is_reached &&
-      status.value("recovered_shard_count", 0) == 0) {
-    return make_blocker("its disk and its peers' disks are of different directories",
-                        "Restart the node that got a wrong backup with an empty data directory. "
-                        "If no backup is wrong, see 'Restore a directory node' in operations.md.");
-  }
+  if (auto blocker = diagnose_foreign_disk(reports, index)) return blocker;
   if (is_unreachable(reports[index], view)) {
     return make_blocker(
         "it is unreachable",
@@ -102,6 +100,38 @@ std::optional<ShardBlocker> diagnose_node(const cluster::ClusterConfig& config,
       fmt::format("{} cannot reach it", fmt::join(view.disconnected_peers, ", ")),
       fmt::format("Allow UDP to and from {}, and compare the nodes' [[directory_link]] keys.",
                   node.peer_address.advertised.to_string()));
+}
+
+ShardBlocker describe_stop(const std::string& node_name, const std::string& reason) {
+  if (reason == "uninitialized") {
+    return {node_name, 0, "its disk is empty, like those of all directory nodes",
+            "For a new cluster, run `listcast directory init`. If the disks were lost, run "
+            "`listcast directory restore FILE` instead."};
+  }
+  if (reason == "timelines_differ") {
+    return {node_name, 0, "its disk has another history than a peer's",
+            "Find the node that got an old copy of its files, and restart it with an empty data "
+            "directory. If you cannot tell, run `listcast directory restore`."};
+  }
+  return {node_name, 0, "its disk is empty or damaged, like most of those shards' disks",
+          "Restart the nodes on their original disks. If those are lost, run `listcast directory "
+          "restore`, or `listcast directory restore FILE` with a backup."};
+}
+
+// Returns one blocker per disk that a stopped shard names, with the reason of the first such shard.
+std::vector<ShardBlocker> list_stopping_disks(std::span<const NodeReport> reports) {
+  std::map<std::string, std::map<uint32_t, std::string>> reasons;
+  for (const NodeReport& report : reports) {
+    if (!report.status.contains("stopped_shards")) continue;
+    for (const json& shard : report.status.at("stopped_shards")) {
+      for (const json& name : shard.at("nodes"))
+        reasons[name][shard.at("index")] = shard.at("reason");
+    }
+  }
+  std::vector<ShardBlocker> blockers;
+  for (const auto& [name, shards] : reasons)
+    blockers.emplace_back(describe_stop(name, shards.begin()->second)).shard_count = shards.size();
+  return blockers;
 }
 
 // Returns the shard counts of the nodes that recoveries need although they are no replicas.
@@ -119,6 +149,24 @@ std::map<std::string, size_t> count_required_nodes(std::span<const NodeReport> r
 }
 
 }  // namespace
+
+std::optional<ShardBlocker> diagnose_foreign_disk(std::span<const NodeReport> reports,
+                                                  size_t node_index) {
+  const json id = get_directory_id(reports[node_index]);
+  const auto count_holders = [&](const json& held_id) {
+    return std::ranges::count_if(
+        reports, [&](const NodeReport& report) { return get_directory_id(report) == held_id; });
+  };
+  const bool is_disputed = std::ranges::any_of(reports, [&](const NodeReport& report) {
+    const json other_id = get_directory_id(report);
+    return !other_id.is_null() && other_id != id && count_holders(other_id) >= count_holders(id);
+  });
+  if (id.is_null() || !is_disputed) return std::nullopt;
+  return ShardBlocker{reports[node_index].status.at("name"), 0,
+                      "its disk and a peer's are of different directories",
+                      "Find the node that got another directory's files, and restart it with an "
+                      "empty data directory."};
+}
 
 bool has_majority_without(const cluster::ClusterConfig& config, std::span<const NodeReport> reports,
                           size_t node_index) {
@@ -184,6 +232,12 @@ ShardHealth assess_shards(const cluster::ClusterConfig& config, std::span<const 
       blocker->action.insert(0, "First confirm it with `listcast status` in another site. ");
     }
     health.blockers.emplace_back(std::move(*blocker)).shard_count = shard_count;
+  }
+  for (ShardBlocker& blocker : list_stopping_disks(reports)) {
+    if (health.blocked_count > 0 &&
+        std::ranges::count(health.blockers, blocker.node, &ShardBlocker::node) == 0) {
+      health.blockers.push_back(std::move(blocker));
+    }
   }
   return health;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -32,6 +33,11 @@ struct ShardHealth {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardHealth, available_count, blocked_count, unknown_count,
                                    blockers, may_be_cut_off)
+
+// Returns a blocker without shards if at least as many nodes have another directory id as have this
+// node's.
+std::optional<ShardBlocker> diagnose_foreign_disk(std::span<const NodeReport> reports,
+                                                  size_t node_index);
 
 // Returns whether the other replicas report a majority for each shard of a node that does not vote.
 bool has_majority_without(const cluster::ClusterConfig& config, std::span<const NodeReport> reports,

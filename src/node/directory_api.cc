@@ -12,6 +12,7 @@
 #include "backend/json_format.h"
 #include "io/clock.h"
 #include "membership/roster_codec.h"
+#include "node/directory_disk_api.h"
 #include "telemetry/published_verdict.h"
 
 namespace listcast::node {
@@ -58,6 +59,39 @@ constexpr std::array<CounterField, 13> kCounterFields = {{
     {"rollback", "Recoveries that a peer forced.", &ReplicaCounters::rollback_count},
 }};
 
+struct StopReasonText {
+  const char* name;
+  const char* problem;
+};
+
+const StopReasonText& describe_stop_reason(directory::StopReason reason) {
+  static constexpr std::array<StopReasonText, 3> kTexts = {{
+      {"uninitialized", "the directory is not initialized"},
+      {"too_few_intact_disks", "most disks are empty or damaged"},
+      {"timelines_differ", "the disks have different histories"},
+  }};
+  return kTexts.at(to_integer(reason));
+}
+
+json format_stopped_shards(const std::vector<directory::StoppedShard>& shards) {
+  json entries = json::array();
+  for (const directory::StoppedShard& shard : shards) {
+    entries.push_back({{"index", shard.index},
+                       {"reason", describe_stop_reason(shard.reason).name},
+                       {"nodes", shard.node_names}});
+  }
+  return entries;
+}
+
+json format_disk(const DirectoryNodeStatus& status) {
+  if (!status.has_replica || !status.storage_error.empty()) return nullptr;
+  const directory::DiskStatus& disk = status.replica.disk;
+  return {{"blank", disk.is_blank},
+          {"directory_id",
+           disk.directory_id ? json(fmt::format("{:016x}", *disk.directory_id)) : json()},
+          {"counter", disk.counter}};
+}
+
 std::optional<std::string> check_readiness(const DirectoryNodeStatus& status) {
   const directory::ReplicaStatus& replica = status.replica;
   if (!status.storage_error.empty()) return "storage failed: " + status.storage_error;
@@ -70,6 +104,11 @@ std::optional<std::string> check_readiness(const DirectoryNodeStatus& status) {
     return "this node's ticket or token keys do not match those of the other directory nodes, so "
            "it serves no client; "
            "give it the current keys file";
+  }
+  if (!replica.stopped_shards.empty() && !replica.is_disk_stalled) {
+    return fmt::format("{} shards are stopped: {}; run `listcast status` for the remedy",
+                       replica.stopped_shards.size(),
+                       describe_stop_reason(replica.stopped_shards.front().reason).problem);
   }
   std::string problem;
   if (replica.is_disk_stalled) {
@@ -126,6 +165,8 @@ json format_status(const DirectoryNodeStatus& status) {
           {"available_shard_count", replica.available_shard_count},
           {"leaving_shard_count", replica.leaving_shard_count},
           {"available_shards", replica.available_shard_indexes},
+          {"stopped_shards", format_stopped_shards(replica.stopped_shards)},
+          {"disk", format_disk(status)},
           {"disk_stalled", replica.is_disk_stalled},
           {"storage_failed", !status.storage_error.empty()},
           {"call_count", replica.call_count},
@@ -182,11 +223,6 @@ void write_metrics(const DirectoryNodeStatus& status, admin::MetricsWriter& writ
     writer.add_counter("listcast_directory_socket_overflow_total",
                        "Datagrams dropped for lack of receive buffer.", count, {{"port", port}});
   }
-}
-
-void visit_replica(const DirectoryAccess& access,
-                   const std::function<void(directory::Replica&)>& visitor) {
-  if (!access.visit_replica(visitor)) throw HttpError(503, "this node's database is not open");
 }
 
 HttpResponse list_calls(const DirectoryAccess& access, const HttpRequest& request) {
@@ -339,10 +375,14 @@ HttpResponse run_admin_request(const DirectoryAccess& access, const AdminRequest
 
 }  // namespace
 
+void visit_replica(const DirectoryAccess& access,
+                   const std::function<void(directory::Replica&)>& visitor) {
+  if (!access.visit_replica(visitor)) throw HttpError(503, "this node's database is not open");
+}
+
 std::string_view describe_peer_problem(const directory::PeerStatus& peer) {
   if (peer.has_placement_mismatch) return "has another shard placement";
-  if (peer.has_directory_mismatch)
-    return "has the disk of another directory, or a backup too old to prove its origin";
+  if (peer.has_directory_mismatch) return "has no disk of this node's directory";
   return peer.is_disk_stalled ? "has a stalled disk" : "is unreachable";
 }
 
@@ -376,6 +416,7 @@ std::unique_ptr<admin::AdminServer> start_directory_api(const SocketAddress& add
     return run_admin_request(
         access, {Action::kKick, request.get_parameter("call"), request.get_parameter("identity")});
   });
+  add_disk_routes(*server, access);
   server->start();
   return server;
 }

@@ -34,6 +34,10 @@ struct DirectoryAccess {
   std::function<bool(const std::function<void(directory::Replica&)>&)> visit_replica;
 };
 
+// Calls `access.visit_replica`, and throws HttpError 503 if there is no replica.
+void visit_replica(const DirectoryAccess& access,
+                   const std::function<void(directory::Replica&)>& visitor);
+
 // Returns a predicate, such as "is unreachable", for a peer that is not reachable or is stalled.
 std::string_view describe_peer_problem(const directory::PeerStatus& peer);
 

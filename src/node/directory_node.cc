@@ -154,10 +154,6 @@ class DirectoryNode {
           report_overflow(now);
           const directory::ReplicaStatus status = replica_->get_status();
           log_availability(now, status);
-          if (!status.stopped_shards.empty() &&
-              status.stopped_shards.front().reason == directory::StopReason::kUninitialized) {
-            replica_->initialize_disk(now, [](bool) {});
-          }
           if (backend_server_) backend_server_->set_replica_status(status);
         }
         handle_restart_request();

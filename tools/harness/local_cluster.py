@@ -85,6 +85,7 @@ class Cluster:
         self.keys_file = directory / "keys.toml"
         self.environment = {**os.environ, "LISTCAST_CLUSTER": str(self.cluster_file)}
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self._is_initialized = False
         # What a test opens and does not close itself, such as its clients' sockets.
         self.exit_stack = contextlib.ExitStack()
         self.sites = [f"site-{index}" for index in range(site_count)]
@@ -204,8 +205,20 @@ class Cluster:
                 self.start_node(name)
         self.wait_until_ready()
 
+    def initialize_directory(self) -> None:
+        """Runs `directory init`, which exits with 6 if a disk has data."""
+        arguments = ["directory", "init", "--wait", TIMEOUT_SECONDS]
+        result = self.run_command(*arguments, exit_code=None)
+        assert result.returncode in (0, 6), result.stderr
+        self._is_initialized = True
+
     def wait_until_ready(self, *names: str) -> None:
-        """Waits until the nodes (default: all) are ready and run on the current files."""
+        """Waits until the nodes (default: all) are ready and run on the current files.
+
+        The first call at which all directory nodes run initializes the directory.
+        """
+        if not self._is_initialized and self.read_nodes("directory").keys() <= self.processes.keys():
+            self.initialize_directory()
         self.run_command("status", "--wait", TIMEOUT_SECONDS, *names)
 
     def wait_for_exit(self, name: str) -> int:

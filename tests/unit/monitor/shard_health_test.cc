@@ -55,6 +55,35 @@ TEST_F(ShardHealthTest, OneReplicaSufficesToShowThatAShardIsAvailable) {
   EXPECT_TRUE(health.blockers.empty());
 }
 
+TEST_F(ShardHealthTest, NamesTheDisksThatStopAShardAndTheCommandToRun) {
+  for (const auto& [reason, action] : {std::pair("uninitialized", "`listcast directory init`"),
+                                       {"too_few_intact_disks", "`listcast directory restore`"},
+                                       {"timelines_differ", "an empty data directory"}}) {
+    for (const size_t node : {0, 1}) {
+      reports[node].status["stopped_shards"] = {
+          {{"index", 7}, {"reason", reason}, {"nodes", {"a-directory-1", "a-directory-2"}}},
+          {{"index", node}, {"reason", reason}, {"nodes", {"a-directory-2"}}}};
+    }
+    EXPECT_THAT(
+        assess_shards(config, reports).blockers,
+        ElementsAre(
+            AllOf(blocks_shards("a-directory-1", action), Field(&ShardBlocker::shard_count, 1)),
+            AllOf(blocks_shards("a-directory-2", action), Field(&ShardBlocker::shard_count, 3))));
+  }
+}
+
+TEST_F(ShardHealthTest, OnlyDiskWithDataIsNotTakenForAForeignOne) {
+  reports[0].status["disk"]["directory_id"] = "01";
+  reports[1].status["disk"]["directory_id"] = nullptr;
+  reports[2] = {"unreachable"};
+  for (const size_t node : {0, 1}) {
+    update_peer(node, 1 - node, {{"reachable", false}, {"directory_mismatch", true}});
+    update_peer(node, 2, {{"reachable", false}});
+  }
+  EXPECT_THAT(assess_shards(config, reports).blockers,
+              ElementsAre(blocks_shards("a-directory-2", "systemctl start")));
+}
+
 TEST_F(ShardHealthTest, NamesFailedAndStalledDisks) {
   reports[0].status["storage_failed"] = true;
   reports[1].status["disk_stalled"] = true;
