@@ -40,24 +40,31 @@ json format_roster(const membership::Roster& roster) {
 json format_event(const directory::CallEvent& event) {
   using Type = directory::CallEvent::Type;
   constexpr std::array kTypeNames = {"member.joined", "member.left", "call.ended"};
+  // These never repeat the type of an event that was sent before a restore.
+  constexpr std::array kLostTypeNames = {"member.joined", "member.lost", "call.lost"};
   const std::string call_id = telemetry::format_call_id(event.call_id);
   std::string id = fmt::format("{}-{}", call_id, event.sequence);
   if (event.id_suffix != 0) id += fmt::format("-{:08x}", event.id_suffix);
-  json result = {{"id", id},
-                 {"type", kTypeNames.at(to_integer(event.type))},
-                 {"call", event.call_name},
-                 {"call_id", call_id},
-                 {"sequence", event.sequence},
-                 {"time_ms", event.time_ms}};
+  json result = {
+      {"id", id},
+      {"type", (event.earliest_end_ms ? kLostTypeNames : kTypeNames).at(to_integer(event.type))},
+      {"call", event.call_name},
+      {"call_id", call_id},
+      {"sequence", event.sequence},
+      {"time_ms", event.time_ms}};
   if (event.type != Type::kCallEnded) {
     result["member_id"] = to_integer(event.member_id);
     result["identity"] = event.identity;
   }
   if (event.type != Type::kMemberJoined) {
     result["reason"] = to_string(event.reason);
-    result["duration_ms"] = event.start_ms ? json(event.time_ms - *event.start_ms) : json();
-    if (event.earliest_start_ms)
-      result["max_duration_ms"] = event.time_ms - *event.earliest_start_ms;
+    result["duration_ms"] = nullptr;
+  }
+  if (event.start_ms) {
+    const int64_t end_ms = std::min(event.earliest_end_ms.value_or(event.time_ms), event.time_ms);
+    result["duration_ms"] = std::max<int64_t>(end_ms - *event.start_ms, 0);
+    if (event.earliest_start_ms || event.earliest_end_ms)
+      result["max_duration_ms"] = event.time_ms - event.earliest_start_ms.value_or(*event.start_ms);
   }
   return result;
 }

@@ -16,10 +16,6 @@ bool has_data(const NodeReport& report) {
   return has_disk_report(report) && !report.status.at("disk").at("blank");
 }
 
-bool is_ready(const NodeReport& report) {
-  return !report.status.is_null() && report.status.at("ready");
-}
-
 class InitCommand final : public Command {
  public:
   void add_options(CLI::App& app) override {

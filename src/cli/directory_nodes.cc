@@ -8,6 +8,7 @@
 #include "cluster/key_roles.h"
 #include "cluster/reload.h"
 #include "io/clock.h"
+#include "monitor/shard_health.h"
 
 namespace listcast::cli {
 namespace {
@@ -46,6 +47,32 @@ std::string DirectoryNodes::send_request(size_t node_index, admin::Method method
   return std::move(response.body);
 }
 
+directory::ShardSnapshot DirectoryNodes::fetch_shard(
+    size_t node_index, uint32_t shard_index, bool includes_values,
+    const std::function<void(const directory::proto::RegisterPage&)>& check_page) const {
+  directory::ShardSnapshot snapshot;
+  bool has_page = false;
+  admin::QueryParameters query = {{"values", includes_values ? "1" : "0"}};
+  for (directory::proto::RegisterPage page; !page.is_last();) {
+    if (!page.ParseFromString(send_request(node_index, admin::Method::kGet,
+                                           fmt::format("/v1/shards/{}/registers", shard_index),
+                                           query)) ||
+        (!page.is_last() && page.registers().entries().empty())) {
+      throw std::runtime_error(fmt::format("{} sent a malformed page", get_name(node_index)));
+    }
+    if (check_page) check_page(page);
+    directory::ShardContent content = decode_response(page.registers(), includes_values);
+    if (!page.is_last()) query["after"] = content.values.rbegin()->first;
+    snapshot.content.values.merge(content.values);
+    // A purge rewrites the live values first, so a later page's floor would void earlier pages.
+    if (!std::exchange(has_page, true)) snapshot.content.purge_floor = content.purge_floor;
+    snapshot.content.min_issue_time_ms = content.min_issue_time_ms;
+    snapshot.is_intact = page.is_intact();
+    snapshot.timeline_ids.assign(page.timeline_ids().begin(), page.timeline_ids().end());
+  }
+  return snapshot;
+}
+
 std::vector<monitor::NodeReport> DirectoryNodes::inspect_nodes() const {
   return cli::inspect_nodes(nodes_, files_);
 }
@@ -64,21 +91,52 @@ std::vector<monitor::NodeReport> DirectoryNodes::wait_for_reports(
   }
 }
 
+std::string DirectoryNodes::describe_failure(size_t node_index,
+                                             const monitor::NodeReport& report) const {
+  if (!report.status.is_null() && !report.status.contains("disk"))
+    return get_name(node_index) + " runs a release before 0.6.0";
+  return fmt::format("{} is {}: {}", get_name(node_index), report.state, report.detail);
+}
+
 void DirectoryNodes::require_disk_reports(const std::vector<monitor::NodeReport>& reports) const {
   for (size_t index = 0; index < reports.size(); ++index) {
     const monitor::NodeReport& report = reports[index];
     if (has_disk_report(report)) continue;
-    const bool is_outdated = !report.status.is_null() && !report.status.contains("disk");
     throw CommandError(
         report.state == "unauthorized" ? ExitCode::kUnauthorized : ExitCode::kUnavailable,
-        fmt::format("every directory node must run, and {} {}", get_name(index),
-                    is_outdated ? "runs a release before 0.6.0"
-                                : fmt::format("is {}: {}", report.state, report.detail)));
+        "every directory node must run, and " + describe_failure(index, report));
   }
 }
 
 bool has_disk_report(const monitor::NodeReport& report) {
   return report.status.contains("disk") && !report.status.at("disk").is_null();
+}
+
+bool is_ready(const monitor::NodeReport& report) {
+  return !report.status.is_null() && report.status.at("ready");
+}
+
+std::optional<uint64_t> get_directory_id(const monitor::NodeReport& report) {
+  const nlohmann::json& id = report.status.at("disk").at("directory_id");
+  if (id.is_null()) return std::nullopt;
+  return std::stoull(id.get<std::string>(), nullptr, 16);
+}
+
+std::vector<size_t> list_serving_nodes(const std::vector<monitor::NodeReport>& reports,
+                                       uint32_t shard_index) {
+  std::vector<size_t> node_indexes;
+  for (size_t index = 0; index < reports.size(); ++index) {
+    if (has_disk_report(reports[index]) && monitor::is_shard_available(reports[index], shard_index))
+      node_indexes.push_back(index);
+  }
+  return node_indexes;
+}
+
+directory::ShardContent decode_response(const directory::proto::RegisterList& list,
+                                        bool needs_values) {
+  std::optional<directory::ShardContent> content = directory::decode_registers(list, needs_values);
+  if (!content) throw std::runtime_error("a directory node sent a malformed register");
+  return std::move(*content);
 }
 
 }  // namespace listcast::cli

@@ -8,9 +8,14 @@
 #include "admin/http.h"
 #include "cluster/cluster_config.h"
 #include "cluster/node_list.h"
+#include "directory/backup_file.h"
+#include "directory/shard_state.h"
 #include "monitor/node_report.h"
 
 namespace listcast::cli {
+
+// Hides the round trips between sites, and leaves each node HTTP threads for other requests.
+inline constexpr size_t kConcurrentShardCount = 24;
 
 // The admin API of every directory node. Nodes are numbered as in the cluster file. Thread-safe.
 class DirectoryNodes {
@@ -26,11 +31,17 @@ class DirectoryNodes {
   std::string send_request(size_t node_index, admin::Method method, const std::string& path,
                            const admin::QueryParameters& query = {},
                            const std::string& body = "") const;
+  // Reads one disk's copy of a shard. Calls `check_page`, if set, with each page.
+  directory::ShardSnapshot fetch_shard(
+      size_t node_index, uint32_t shard_index, bool includes_values,
+      const std::function<void(const directory::proto::RegisterPage&)>& check_page = {}) const;
   std::vector<monitor::NodeReport> inspect_nodes() const;
   // Returns the first reports that satisfy `is_done`, or the latest ones after `timeout`.
   std::vector<monitor::NodeReport> wait_for_reports(
       const std::function<bool(const std::vector<monitor::NodeReport>&)>& is_done,
       Duration timeout) const;
+  // Returns a clause that says why a node has no disk report.
+  std::string describe_failure(size_t node_index, const monitor::NodeReport& report) const;
   // Throws a CommandError unless every node has reported the state of its disk.
   void require_disk_reports(const std::vector<monitor::NodeReport>& reports) const;
 
@@ -42,5 +53,13 @@ class DirectoryNodes {
 
 // Whether the node has answered, and has opened its database.
 bool has_disk_report(const monitor::NodeReport& report);
+bool is_ready(const monitor::NodeReport& report);
+std::optional<uint64_t> get_directory_id(const monitor::NodeReport& report);
+// Returns the indexes of the nodes that report a majority for the shard.
+std::vector<size_t> list_serving_nodes(const std::vector<monitor::NodeReport>& reports,
+                                       uint32_t shard_index);
+// Throws std::runtime_error if a node has sent a malformed list.
+directory::ShardContent decode_response(const directory::proto::RegisterList& list,
+                                        bool needs_values = true);
 
 }  // namespace listcast::cli

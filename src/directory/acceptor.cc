@@ -50,6 +50,7 @@ void Acceptor::handle_vote_request(NodeIndex sender, Shard& shard,
   if (entry->vote_counter != entry->accepted.counter) vote.set_vote_counter(entry->vote_counter);
   if (!entry->value || entry->value->version() <= shard.restore_counter)
     vote.set_restore_counter(shard.restore_counter);
+  vote.set_min_issue_time_ms(shard.min_issue_time_ms);
   if (request.silence_seconds() != 0) {
     presence_.report_heard_members(call_name, 1s * request.silence_seconds(), vote);
   }

@@ -13,6 +13,10 @@ namespace {
 // A call name has no control characters.
 constexpr char kOverflowSeparator = '\n';
 
+std::optional<int64_t> decode_time(int64_t time_ms) {
+  return time_ms != 0 ? std::optional(time_ms) : std::nullopt;
+}
+
 }  // namespace
 
 void stamp_event(proto::CallValue& value, WallTime now, proto::CallEvent& event) {
@@ -86,10 +90,9 @@ CallEvent decode_event(std::string_view register_name, const proto::CallEvent& e
           .sequence = event.sequence(),
           .id_suffix = event.id_suffix(),
           .time_ms = event.time_ms(),
-          .start_ms = event.start_ms() != 0 ? std::optional(event.start_ms()) : std::nullopt,
-          .earliest_start_ms = event.earliest_start_ms() != 0
-                                   ? std::optional(event.earliest_start_ms())
-                                   : std::nullopt,
+          .start_ms = decode_time(event.start_ms()),
+          .earliest_start_ms = decode_time(event.earliest_start_ms()),
+          .earliest_end_ms = decode_time(event.earliest_end_ms()),
           .member_id = MemberId{event.member_id()},
           .identity = event.identity(),
           .reason = membership::decode_removal_reason(event.reason())};

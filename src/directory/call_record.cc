@@ -49,6 +49,7 @@ CallRecord::CallRecord(const std::string& call_name, Base base, uint64_t version
       base_(base.value ? std::move(base.value) : std::make_shared<proto::CallValue>()),
       base_age_(base.age),
       may_be_restored_(base.may_be_restored),
+      min_issue_time_ms_(base.min_issue_time_ms),
       version_(version),
       records_events_(records_events),
       now_(now),
@@ -73,6 +74,21 @@ OperationResult CallRecord::apply_operation(const Operation& operation) {
   return result;
 }
 
+bool CallRecord::restore_call(int64_t backup_time_ms, bool keeps_members) {
+  if (get_roster().members.empty()) return false;
+  // A 0 would mean that the member is confirmed.
+  const int64_t presence_ms = std::max({backup_time_ms, base_->change_ms(), int64_t{1}});
+  begin_change();
+  // Each member that the backup has or lacks may have had two events that it lacks.
+  const uint32_t lost_member_count = value_.last_member_id() - base_->last_member_id();
+  value_.set_last_event_sequence(value_.last_event_sequence() +
+                                 2 * (lost_member_count + kMaxCallSize));
+  for (proto::MemberSecret& member : *value_.mutable_members()) {
+    if (member.restored_presence_ms() == 0) member.set_restored_presence_ms(presence_ms);
+  }
+  return keeps_members || apply_operation({.kind = Kind::kEnd}).status == Status::kSaved;
+}
+
 OperationResult CallRecord::dispatch_operation(const Operation& operation) {
   // The archive has changed since it was read for this token. The client repeats its request.
   if (const uint64_t archive_version = find_archive_version(get_value(), operation.token);
@@ -92,6 +108,9 @@ OperationResult CallRecord::dispatch_operation(const Operation& operation) {
       break;
     case Kind::kEraseEvents:
       erased_version_ = std::max(erased_version_, operation.event_version);
+      break;
+    case Kind::kConfirmMember:
+      confirmed_incarnations_.push_back(operation.requester);
       break;
     case Kind::kStoreRevocations:
       begin_change();
@@ -121,7 +140,8 @@ OperationResult CallRecord::dispatch_operation(const Operation& operation) {
     case Kind::kSetLocators:
       return apply_member_update(operation);
     case Kind::kSetGrants:
-      return apply_refresh(operation);
+      return operation.repeats_refresh ? apply_repeated_refresh(operation)
+                                       : apply_refresh(operation);
     case Kind::kKick:
     case Kind::kEnd:
     case Kind::kExpire:
@@ -132,9 +152,13 @@ OperationResult CallRecord::dispatch_operation(const Operation& operation) {
 }
 
 ValuePointer CallRecord::build_value() {
-  if (!is_changed_ && erased_version_ == 0) return base_;
+  if (!is_changed_ && erased_version_ == 0 && confirmed_incarnations_.empty()) return base_;
   if (!is_changed_) value_ = *base_;
   erase_events(value_, erased_version_);
+  for (proto::MemberSecret& member : *value_.mutable_members()) {
+    if (std::ranges::count(confirmed_incarnations_, member.incarnation()) > 0)
+      member.clear_restored_presence_ms();
+  }
   if (!is_changed_) return parse_value(value_.SerializeAsString());
   erase_expired_revocations(value_, clock_);
   erase_old_departures(value_);
@@ -342,6 +366,33 @@ OperationResult CallRecord::apply_refresh(const Operation& operation) {
   return {Status::kRefusedForAllAttempts, reason};
 }
 
+OperationResult CallRecord::apply_repeated_refresh(const Operation& operation) {
+  const proto::MemberSecret* secret = find_member(get_value(), operation.requester);
+  if (secret == nullptr) return {Status::kSaved};
+  const auto get_order = [](const proto::TokenTimes& times) {
+    return std::pair(times.issue_ms(), times.expiry_ms());
+  };
+  // A session that has resumed the membership does not know the sequence.
+  const bool is_lost = operation.token_sequence != 0
+                           ? operation.token_sequence > secret->token_sequence()
+                           : get_order(operation.token) > get_order(secret->token());
+  std::vector<Member>& members = get_roster().members;
+  const auto member = std::ranges::find(members, MemberId{secret->member_id()}, &Member::id);
+  if (!is_lost || member == members.end()) return {Status::kSaved};
+  if (operation.token_refusal == RefusalReason::kNone &&
+      member->identity == operation.member.identity && !has_revoked_token(operation)) {
+    Operation refresh = operation;
+    refresh.token_sequence = std::max(operation.token_sequence, secret->token_sequence());
+    return apply_member_update(refresh);
+  }
+  begin_change();
+  member->grants.can_publish &= operation.member.grants.can_publish;
+  member->grants.can_subscribe &= operation.member.grants.can_subscribe;
+  member->grants.can_share_address &= operation.member.grants.can_share_address;
+  restrict_address(*member, operation.source_address);
+  return {.status = Status::kSaved, .is_change = true};
+}
+
 OperationResult CallRecord::apply_removal(const Operation& operation) {
   if (operation.requester != 0 && std::ranges::count(get_value().departures(), operation.requester,
                                                      &proto::Departure::request_nonce) > 0) {
@@ -396,9 +447,11 @@ void CallRecord::remove_member(MemberId id, RemovalReason reason, uint64_t reque
   auto& secrets = *value_.mutable_members();
   const auto secret = std::ranges::find(secrets, to_integer(id), &proto::MemberSecret::member_id);
   last_reason_ = reason;
-  if (secret != secrets.end())
+  if (secret != secrets.end()) {
+    earliest_end_ms_ = reason == RemovalReason::kLeft ? 0 : secret->restored_presence_ms();
     add_event(CallEvent::Type::kMemberLeft, roster.find_member(id), secret->join_ms(),
               secret->earliest_join_ms());
+  }
   std::erase_if(roster.members, [&](const Member& member) { return member.id == id; });
   if (roster.removals.size() < kMaxCallSize) roster.removals.push_back({id, reason});
   if (secret == secrets.end()) return;
@@ -426,7 +479,10 @@ int64_t CallRecord::add_event(CallEvent::Type type, const Member* member, int64_
   event.set_version(version_);
   event.set_start_ms(start_ms);
   event.set_earliest_start_ms(earliest_start_ms);
-  if (type != CallEvent::Type::kMemberJoined) event.set_reason(to_integer(last_reason_));
+  if (type != CallEvent::Type::kMemberJoined) {
+    event.set_reason(to_integer(last_reason_));
+    event.set_earliest_end_ms(earliest_end_ms_);
+  }
   if (member != nullptr) {
     event.set_member_id(to_integer(member->id));
     event.set_identity(member->identity);
@@ -477,6 +533,7 @@ bool CallRecord::has_joined_later(MemberId id, const Operation& operation) const
 }
 
 bool CallRecord::has_revoked_token(const Operation& operation) const {
+  if (precedes_restore(operation.token, min_issue_time_ms_, clock_)) return true;
   if (get_value().revocations().empty()) return false;
   const uint64_t identity_hash = hash_identity(operation.member.identity);
   const auto applies = [&](const proto::Revocation& revocation) {

@@ -25,6 +25,8 @@ class CallRecord {
     Duration age{};
     // See Shard::restore_counter.
     bool may_be_restored = false;
+    // See Shard.
+    int64_t min_issue_time_ms = 0;
   };
 
   // A change gets `version`, which is above the base's.
@@ -33,6 +35,9 @@ class CallRecord {
 
   // Leaves OperationResult::commit unset.
   OperationResult apply_operation(const Operation& operation);
+  // For a base with members, from a backup that was current at `backup_time_ms` or at its latest
+  // change. Returns false if its roster cannot be decoded.
+  bool restore_call(int64_t backup_time_ms, bool keeps_members);
   // Returns the new value, or the base if nothing changed.
   ValuePointer build_value();
 
@@ -52,12 +57,13 @@ class CallRecord {
   OperationResult apply_leave(const Operation& operation);
   OperationResult apply_member_update(const Operation& operation);
   OperationResult apply_refresh(const Operation& operation);
+  OperationResult apply_repeated_refresh(const Operation& operation);
   OperationResult apply_removal(const Operation& operation);
   OperationResult kick_non_member(const Operation& operation);
 
   void remove_member(MemberId id, membership::RemovalReason reason, uint64_t request_nonce);
-  // Returns the time of the event. `member` is null for the end of the call. See proto::CallEvent
-  // for the start times.
+  // Returns the time of the event. `member` is null for the end of the call, which has the reason
+  // and the end times of the latest removal. See proto::CallEvent for the start times.
   int64_t add_event(CallEvent::Type type, const membership::Member* member, int64_t start_ms = 0,
                     int64_t earliest_start_ms = 0);
   proto::Departure& add_own_departure(const Operation& operation);
@@ -74,6 +80,7 @@ class CallRecord {
   const ValuePointer base_;
   const Duration base_age_;
   const bool may_be_restored_;
+  const int64_t min_issue_time_ms_;
   const uint64_t version_;
   const bool records_events_;
   const TimePoint now_;
@@ -82,7 +89,11 @@ class CallRecord {
   bool is_changed_ = false;
   // The events up to this version are erased.
   uint64_t erased_version_ = 0;
+  // Like the erasure of events, their confirmation changes no version.
+  std::vector<uint64_t> confirmed_incarnations_;
+  // Of the latest removal.
   membership::RemovalReason last_reason_{};
+  int64_t earliest_end_ms_ = 0;
   proto::CallValue value_;
   // Decoded on first use.
   std::optional<membership::Roster> roster_;

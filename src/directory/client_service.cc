@@ -77,8 +77,8 @@ std::string describe_refusal(RefusalReason reason) {
     case RefusalReason::kExpiredToken:
       return "token expired before the request was saved";
     case RefusalReason::kInvalidToken:
-      return "token has no 'iat' claim after the kick of its identity, names another identity, or "
-             "is not signed with a token key of the cluster";
+      return "token has no 'iat' claim after the kick of its identity or after a restore of the "
+             "directory, names another identity, or is not signed with a token key of the cluster";
     case RefusalReason::kNotMember:
       return "a later join of the same identity, a leave or a removal came first";
     case RefusalReason::kOverloaded:
@@ -283,6 +283,19 @@ std::optional<ClientService::Refusal> ClientService::read_token(const Request& r
   return std::nullopt;
 }
 
+std::optional<ClientService::Refusal> ClientService::read_repeated_token(
+    const Request& request, Operation& operation) const {
+  operation.repeats_refresh = true;
+  std::optional<Refusal> refusal = read_token(request, operation);
+  const auto claims = auth::parse_token(request.token()).claims;
+  if (!refusal || refusal->reason == RefusalReason::kNoMajority || !claims) return refusal;
+  // A member needs no valid token to give up its own grants.
+  operation.token_refusal = refusal->reason;
+  operation.member.grants = claims->grants;
+  operation.token = get_token_times(*claims);
+  return std::nullopt;
+}
+
 bool ClientService::depends_on_clock(const Request& request) const {
   const auto claims = auth::parse_token(request.token()).claims;
   if (!claims || context_.find_call_shard(request.call_name())->nodes.size() == 1) return false;
@@ -335,6 +348,7 @@ std::optional<ClientService::Refusal> ClientService::build_operation(const Reque
     case Request::REFRESH_TOKEN:
       operation.kind = Kind::kSetGrants;
       operation.token_sequence = request.sequence();
+      if (request.repeats_refresh()) return read_repeated_token(request, operation);
       return check_token();
     case Request::LEAVE: {
       operation.kind = Kind::kLeave;

@@ -45,6 +45,7 @@ class ClientService final : private link::EndpointHandler {
   // Each of the next three returns a refusal if the request cannot proceed.
   std::optional<Refusal> authorize_session(ClientSession& client, const Request& request);
   std::optional<Refusal> read_token(const Request& request, Operation& operation) const;
+  std::optional<Refusal> read_repeated_token(const Request& request, Operation& operation) const;
   std::optional<Refusal> build_operation(const Request& request, Operation& operation) const;
 
   // Whether a token that is refused now would be accepted by another clock that may be right.

@@ -36,6 +36,8 @@ struct Operation {
     kStoreEvents,
     // Erases the events up to `event_version`.
     kEraseEvents,
+    // The requester has been heard since a restore. See MemberSecret::restored_presence_ms.
+    kConfirmMember,
   };
 
   Kind kind{};
@@ -57,6 +59,8 @@ struct Operation {
   SocketAddress source_address;
   // kSetGrants.
   uint32_t token_sequence = 0;
+  // kSetGrants: see membership::proto::Request. With a `token_refusal` it only withdraws grants.
+  bool repeats_refresh = false;
   // kJoin and kSetGrants: a refusal must also bind the attempts that other replicas may hold.
   bool has_open_attempt = false;
   // kLeave: it cancels a join, for which `has_open_attempt` is set.

@@ -300,6 +300,7 @@ void Proposer::handle_vote(size_t sender_slot, const proto::Vote& vote) {
   } else {
     round.purge_floor = std::max(round.purge_floor, vote.purge_floor());
     round.restore_counter = std::max(round.restore_counter, vote.restore_counter());
+    round.min_issue_time_ms = std::max(round.min_issue_time_ms, vote.min_issue_time_ms());
     if (round.silence > 0s) round.presence.add_vote(sender_slot, vote);
     if (const Ballot accepted = Ballot::decode(vote.accepted()); accepted > round.accepted) {
       round.accepted = accepted;
@@ -360,8 +361,8 @@ void Proposer::finish_read(Call& call, Round& round) {
 
 CallRecord::Base Proposer::select_base(const Call& call, const Round& round) const {
   if (round.accepted.counter <= round.purge_floor || !round.value)
-    return {nullptr,
-            round.purge_floor == 0 ? Duration::max() / 2 : context_.options.purge_interval};
+    return {.age = round.purge_floor == 0 ? Duration::max() / 2 : context_.options.purge_interval,
+            .min_issue_time_ms = round.min_issue_time_ms};
   const Register* entry = call.shard->find_register(call.name);
   const bool is_known =
       entry != nullptr && entry->value && entry->value->version() == round.value->version();
@@ -374,7 +375,8 @@ CallRecord::Base Proposer::select_base(const Call& call, const Round& round) con
     age = std::max<Duration>(
         age, 1ms * std::clamp<int64_t>(wall_age_ms, 0, kMinDepartureRetention / 1ms));
   }
-  return {round.value, age, round.value->version() <= round.restore_counter};
+  return {round.value, age, round.value->version() <= round.restore_counter,
+          round.min_issue_time_ms};
 }
 
 void Proposer::redate_uncommitted_events(const Call& call, Round& round) const {
@@ -429,7 +431,8 @@ void Proposer::begin_accept(Call& call, Round& round) {
            .value = record.build_value(),
            .uncommitted_version =
                round.uncommitted_version != 0 ? round.uncommitted_version : round.ballot.counter,
-           .restore_counter = round.restore_counter};
+           .restore_counter = round.restore_counter,
+           .min_issue_time_ms = round.min_issue_time_ms};
   send_vote_request(call, kAllSlots);
 }
 
@@ -451,7 +454,8 @@ void Proposer::finish_accept(Call& call, Round& round) {
   round = {.ballot = round.ballot.get_next(),
            .accepted = round.ballot,
            .value = round.value,
-           .restore_counter = round.restore_counter};
+           .restore_counter = round.restore_counter,
+           .min_issue_time_ms = round.min_issue_time_ms};
   begin_accept(call, round);
 }
 

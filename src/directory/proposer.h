@@ -68,6 +68,7 @@ class Proposer {
     uint64_t uncommitted_version = 0;
     uint64_t purge_floor = 0;
     uint64_t restore_counter = 0;
+    int64_t min_issue_time_ms = 0;
     // What the prepare asks about presence, and the answers.
     Duration silence{};
     PresenceTally presence;

@@ -248,6 +248,8 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
         .undelivered_record_count = outbox_.get_register_count(),
         .client_session_count = clients_.get_session_count(),
         .queued_request_count = proposer_.get_operation_count(),
+        .wall_time = context_.get_wall_time(),
+        .has_webhook = context_.options.has_webhook,
         .disk = store_.get_disk_status(),
         .stopped_shards = recovery_.list_stopped_shards(),
         .peers = list_peers(),
@@ -589,9 +591,19 @@ void Replica::initialize_disk(TimePoint now, std::function<void(bool)> handle_re
   implementation_->advance_time(now).initialize_disk(std::move(handle_result));
 }
 
-ShardSnapshot Replica::export_shard(uint32_t index) const {
+void Replica::read_register(TimePoint now, const std::string& name,
+                            std::function<void(CommitPointer)> handle_result) {
+  Shard* shard = implementation_->advance_time(now).context_.find_call_shard(name);
+  if (shard == nullptr) return handle_result(nullptr);
+  implementation_->proposer_.submit_operation(
+      *shard, name, {.kind = Operation::Kind::kRead},
+      [callback = std::move(handle_result)](const auto& result) { callback(result.commit); });
+}
+
+ShardSnapshot Replica::export_shard(uint32_t index, const std::string& after_name,
+                                    size_t limit) const {
   const std::vector<Shard*>& shards = implementation_->context_.shard_table;
-  return index < shards.size() ? take_snapshot(*shards[index]) : ShardSnapshot{};
+  return index < shards.size() ? take_snapshot(*shards[index], after_name, limit) : ShardSnapshot{};
 }
 
 void Replica::install_shard(TimePoint now, const ShardInstallation& installation,

@@ -112,6 +112,9 @@ struct CallEvent {
   std::optional<int64_t> start_ms;
   // If set, that time is unknown, and between this one and `start_ms`.
   std::optional<int64_t> earliest_start_ms;
+  // If set, a restore has lost whether and when the member left, or the call ended, from this time
+  // to `time_ms`. The webhook may have had that event.
+  std::optional<int64_t> earliest_end_ms;
   MemberId member_id{};
   std::string identity;
   // For kCallEnded, that of the last member.
@@ -194,6 +197,9 @@ struct ReplicaStatus {
   size_t undelivered_record_count = 0;
   size_t client_session_count = 0;
   size_t queued_request_count = 0;
+  // See ClusterClock.
+  WallTime wall_time;
+  bool has_webhook = false;
   DiskStatus disk;
   std::vector<StoppedShard> stopped_shards;
   std::vector<PeerStatus> peers;
@@ -258,7 +264,13 @@ class Replica {
   // Neither this callback nor that of install_shard is called if the disk fails.
   void initialize_disk(TimePoint now, std::function<void(bool is_accepted)> handle_result);
   // Returns this disk's copy, which is empty if the node holds none or `index` is no shard's.
-  ShardSnapshot export_shard(uint32_t index) const;
+  // It has up to `limit` registers, with names above `after_name`.
+  ShardSnapshot export_shard(uint32_t index, const std::string& after_name = "",
+                             size_t limit = SIZE_MAX) const;
+  // Calls `handle_result` like submit_admin_request, with the latest commit of a call or of one of
+  // its overflow or archive registers. That is null without a majority, or on another node.
+  void read_register(TimePoint now, const std::string& name,
+                     std::function<void(CommitPointer)> handle_result);
   // Replaces this disk's copy, and reports kInstalled when that is durable. The shard starts once
   // all its replicas have this timeline.
   void install_shard(TimePoint now, const ShardInstallation& installation,

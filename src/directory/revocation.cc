@@ -112,6 +112,14 @@ bool revokes_token(const proto::Revocation& revocation, uint64_t identity_hash,
          token.issue_ms() <= revocation.last_token().issue_ms();
 }
 
+bool precedes_restore(const proto::TokenTimes& token, int64_t min_issue_time_ms,
+                      const RevocationClock& clock) {
+  const int64_t earliest_issue_ms = token.issue_ms() != 0
+                                        ? token.issue_ms()
+                                        : token.expiry_ms() - get_revocation_duration_ms(clock);
+  return min_issue_time_ms != 0 && earliest_issue_ms < min_issue_time_ms;
+}
+
 uint64_t find_archive_version(const proto::CallValue& value, const proto::TokenTimes& token) {
   if (value.revocations().empty() ||
       token.issue_ms() > value.revocations(0).last_token().issue_ms())

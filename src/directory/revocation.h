@@ -34,6 +34,9 @@ void revoke_tokens(proto::CallValue& value, uint64_t identity_hash,
 void add_revocation(proto::CallValue& value, const proto::Revocation& revocation);
 bool revokes_token(const proto::Revocation& revocation, uint64_t identity_hash,
                    const proto::TokenTimes& token);
+// Whether `token` may have been issued before `min_issue_time_ms`. See Shard.
+bool precedes_restore(const proto::TokenTimes& token, int64_t min_issue_time_ms,
+                      const RevocationClock& clock);
 // Returns the version of the call's archive if that may revoke `token`, and otherwise 0.
 uint64_t find_archive_version(const proto::CallValue& value, const proto::TokenTimes& token);
 // Returns the revocations that should move to the archive now, if any. With `is_postponed`, they

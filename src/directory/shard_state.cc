@@ -27,14 +27,16 @@ bool has_common_timeline(std::span<const ShardSnapshot> snapshots) {
   });
 }
 
-ShardSnapshot take_snapshot(const Shard& shard) {
+ShardSnapshot take_snapshot(const Shard& shard, const std::string& after_name, size_t limit) {
   ShardSnapshot snapshot{.is_intact = shard.timeline.is_intact(),
                          .timeline_ids = {shard.timeline.ids().begin(), shard.timeline.ids().end()},
                          .content = {.purge_floor = shard.purge_floor,
                                      .min_issue_time_ms = shard.min_issue_time_ms,
                                      .restore_counter = shard.restore_counter}};
   auto& values = snapshot.content.values;
-  for (const auto& [call_name, entry] : shard.registers) {
+  for (auto iterator = shard.registers.upper_bound(after_name);
+       iterator != shard.registers.end() && values.size() < limit; ++iterator) {
+    const auto& [call_name, entry] = *iterator;
     if (entry.value) values.try_emplace(values.end(), call_name, entry.accepted, entry.value);
   }
   return snapshot;

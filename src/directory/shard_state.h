@@ -68,6 +68,7 @@ enum class InstallResult : uint8_t {
 void merge_content(ShardContent& content, const ShardContent& other);
 // Whether every two of the snapshots that have timeline ids share one.
 bool has_common_timeline(std::span<const ShardSnapshot> snapshots);
-ShardSnapshot take_snapshot(const Shard& shard);
+ShardSnapshot take_snapshot(const Shard& shard, const std::string& after_name = "",
+                            size_t limit = SIZE_MAX);
 
 }  // namespace listcast::directory

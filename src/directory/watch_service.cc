@@ -88,6 +88,13 @@ void WatchService::handle_poll(ClientSession& client, const membership::proto::R
     schedule_repair(client.call_name, call, now);
   }
   if (const proto::MemberSecret* member = find_member(*entry->value, client.incarnation)) {
+    if (is_poll && member->restored_presence_ms() != 0) {
+      proposer_.submit_operation(*client.shard, client.call_name,
+                                 {.kind = Operation::Kind::kConfirmMember,
+                                  .requester = client.incarnation,
+                                  .identity_hash = client.identity_hash},
+                                 nullptr);
+    }
     expiry_.handle_member_poll(client, member->member_id(), *entry->value, request);
   }
 }

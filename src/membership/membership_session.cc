@@ -179,6 +179,7 @@ RequestId MembershipSession::refresh_token(TimePoint now, const std::string& tok
                           "the new token names another call or identity");
   }
   proto::Request request = make_request(proto::Request::REFRESH_TOKEN);
+  tracker_.remove_request(now, grants_request_id_);
   request.set_sequence(++token_sequence_);
   request.set_token(token);
   return add_member_request(now, std::move(request), Operation::kRefreshToken);
@@ -304,7 +305,7 @@ RequestId MembershipSession::add_request(TimePoint now, proto::Request request,
                                          std::optional<Operation> operation) {
   const RequestId id = ++last_request_id_;
   const bool needs_membership = operation != Operation::kJoin && operation != Operation::kLeave;
-  if (operation) requests_[id] = {*operation, request.token()};
+  if (operation) requests_[id] = {*operation, request.token(), request.sequence()};
   request.set_request_id(id);
   const bool is_refresh = operation == Operation::kRefreshToken;
   tracker_.add_request(now, std::move(request),
@@ -324,7 +325,10 @@ void MembershipSession::report_saved(TimePoint now, RequestId id, RosterVersion 
   const auto entry = requests_.find(id);
   if (entry == requests_.end()) return;
   const bool is_refresh = entry->second.operation == Operation::kRefreshToken;
-  if (is_refresh) token_ = entry->second.token;
+  if (is_refresh) {
+    token_ = entry->second.token;
+    saved_token_sequence_ = entry->second.sequence;
+  }
   events_.emplace_back(
       RequestResult{.request_id = id, .operation = entry->second.operation, .version = version});
   requests_.erase(entry);
@@ -358,6 +362,7 @@ void MembershipSession::finish_membership(TimePoint now) {
   tracker_.remove_request(now, locator_request_id_);
   tracker_.remove_request(now, filter_request_id_);
   tracker_.remove_request(now, renewal_request_id_);
+  tracker_.remove_request(now, grants_request_id_);
   locator_refresh_time_ = renewal_time_ = unreachable_report_time_ = kNever;
   if (requests_.empty()) connections_.close_connections(now);
 }
@@ -382,11 +387,26 @@ void MembershipSession::repeat_lost_updates(TimePoint now, const Roster& next_ro
   const Member* next = next_roster.find_member(member_id_);
   if (saved == nullptr || next == nullptr) return;
   if (next->locators.version < saved->locators.version) locator_refresh_time_ = now;
+  if (next->grants != saved->grants) repeat_refresh(now, next_roster);
   if (next->filter_version >= saved->filter_version) return;
   proto::Request request = make_request(proto::Request::SET_FILTER);
   request.set_sequence(saved->filter_version);
   encode_filter(saved->filter, *request.mutable_filter());
   replace_internal_request(now, filter_request_id_, std::move(request));
+}
+
+void MembershipSession::repeat_refresh(TimePoint now, const Roster& roster) {
+  const Member* member = roster.find_member(member_id_);
+  const std::optional<auth::TokenClaims> claims = auth::parse_token(token_).claims;
+  const bool has_refresh = std::ranges::any_of(requests_, [](const auto& request) {
+    return request.second.operation == Operation::kRefreshToken;
+  });
+  if (has_refresh || member == nullptr || !claims || claims->grants == member->grants) return;
+  proto::Request request = make_request(proto::Request::REFRESH_TOKEN);
+  request.set_repeats_refresh(true);
+  request.set_sequence(saved_token_sequence_);
+  request.set_token(token_);
+  replace_internal_request(now, grants_request_id_, std::move(request));
 }
 
 void MembershipSession::adopt_roster(TimePoint now, Roster roster, ByteView signed_roster) {
@@ -547,7 +567,10 @@ void MembershipSession::handle_outcome(TimePoint now, RequestResult result) {
   if (is_final) requests_.erase(entry);
   events_.emplace_back(std::move(result));
   if (!is_final) return;
-  if (operation == Operation::kRefreshToken) release_next_refresh(now);
+  if (operation == Operation::kRefreshToken) {
+    release_next_refresh(now);
+    if (state_ == State::kMember) repeat_refresh(now, roster_);
+  }
   // A leave is refused only while it cancels a join, which then never took effect.
   const bool has_leave = std::ranges::any_of(
       requests_, [](const auto& request) { return request.second.operation == Operation::kLeave; });

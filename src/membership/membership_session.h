@@ -43,6 +43,7 @@ class MembershipSession final : ReplicaConnections::Listener, RequestTracker::Li
     Operation operation{};
     // For kRefreshToken.
     std::string token;
+    uint32_t sequence = 0;
   };
 
   bool is_active() const { return state_ != State::kIdle && state_ != State::kFinished; }
@@ -65,6 +66,8 @@ class MembershipSession final : ReplicaConnections::Listener, RequestTracker::Li
   void adopt_roster(TimePoint now, Roster roster, ByteView signed_roster);
   // A restore of all replicas can take this member's entry back in `next_roster`.
   void repeat_lost_updates(TimePoint now, const Roster& next_roster);
+  // Repeats the refresh that saved `token_`, unless `roster` has its grants or another is pending.
+  void repeat_refresh(TimePoint now, const Roster& roster);
   bool adopt_ticket(TimePoint now, const proto::Response& response);
   void complete_request(TimePoint now, proto::Request& request, bool needs_token) override;
   void handle_response(TimePoint now, size_t rank, const proto::Response& response) override;
@@ -101,8 +104,11 @@ class MembershipSession final : ReplicaConnections::Listener, RequestTracker::Li
   RequestId locator_request_id_ = 0;
   RequestId filter_request_id_ = 0;
   RequestId renewal_request_id_ = 0;
+  RequestId grants_request_id_ = 0;
   uint32_t filter_sequence_ = 0;
   uint32_t token_sequence_ = 0;
+  // The sequence of the refresh that saved `token_`, or 0 if this session did not send one.
+  uint32_t saved_token_sequence_ = 0;
   std::deque<DirectoryEvent> events_;
 
   MemberId member_id_{};

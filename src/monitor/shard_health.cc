@@ -15,13 +15,6 @@ namespace {
 
 using nlohmann::json;
 
-bool is_shard_available(const NodeReport& report, uint32_t shard) {
-  if (report.status.is_null()) return false;
-  const auto shards = report.status.find("available_shards");
-  if (shards == report.status.end()) return report.status.at("ready");
-  return std::ranges::any_of(*shards, [&](const json& index) { return index == shard; });
-}
-
 // What the other directory nodes report about one.
 struct PeerView {
   bool is_reached = false;
@@ -149,6 +142,13 @@ std::map<std::string, size_t> count_required_nodes(std::span<const NodeReport> r
 }
 
 }  // namespace
+
+bool is_shard_available(const NodeReport& report, uint32_t shard) {
+  if (report.status.is_null()) return false;
+  const auto shards = report.status.find("available_shards");
+  if (shards == report.status.end()) return report.status.at("ready");
+  return std::ranges::any_of(*shards, [&](const json& index) { return index == shard; });
+}
 
 std::optional<ShardBlocker> diagnose_foreign_disk(std::span<const NodeReport> reports,
                                                   size_t node_index) {

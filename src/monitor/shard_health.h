@@ -34,6 +34,9 @@ struct ShardHealth {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardHealth, available_count, blocked_count, unknown_count,
                                    blockers, may_be_cut_off)
 
+// Whether the directory node reports a majority for the shard.
+bool is_shard_available(const NodeReport& report, uint32_t shard);
+
 // Returns a blocker without shards if at least as many nodes have another directory id as have this
 // node's.
 std::optional<ShardBlocker> diagnose_foreign_disk(std::span<const NodeReport> reports,

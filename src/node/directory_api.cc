@@ -172,6 +172,8 @@ json format_status(const DirectoryNodeStatus& status) {
           {"call_count", replica.call_count},
           {"record_count", replica.record_count},
           {"undelivered_record_count", replica.undelivered_record_count},
+          {"time_ms", replica.wall_time.time_since_epoch() / 1ms},
+          {"has_webhook", replica.has_webhook},
           {"webhook_error", status.webhook.error.empty() ? json() : json(status.webhook.error)},
           {"client_session_count", replica.client_session_count},
           {"queued_request_count", replica.queued_request_count},
@@ -241,10 +243,6 @@ HttpResponse list_calls(const DirectoryAccess& access, const HttpRequest& reques
                      {"member_count", call.member_count}});
   }
   return admin::make_json_response({{"calls", calls}, {"next_after", next_after}});
-}
-
-HttpResponse make_binary_response(const google::protobuf::MessageLite& message) {
-  return {.body = message.SerializeAsString(), .content_type = "application/x-protobuf"};
 }
 
 HttpResponse list_live_calls(const DirectoryAccess& access, const HttpRequest& request) {
@@ -378,6 +376,10 @@ HttpResponse run_admin_request(const DirectoryAccess& access, const AdminRequest
 void visit_replica(const DirectoryAccess& access,
                    const std::function<void(directory::Replica&)>& visitor) {
   if (!access.visit_replica(visitor)) throw HttpError(503, "this node's database is not open");
+}
+
+HttpResponse make_binary_response(const google::protobuf::MessageLite& message) {
+  return {.body = message.SerializeAsString(), .content_type = "application/x-protobuf"};
 }
 
 std::string_view describe_peer_problem(const directory::PeerStatus& peer) {

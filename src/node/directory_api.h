@@ -37,6 +37,7 @@ struct DirectoryAccess {
 // Calls `access.visit_replica`, and throws HttpError 503 if there is no replica.
 void visit_replica(const DirectoryAccess& access,
                    const std::function<void(directory::Replica&)>& visitor);
+admin::HttpResponse make_binary_response(const google::protobuf::MessageLite& message);
 
 // Returns a predicate, such as "is unreachable", for a peer that is not reachable or is stalled.
 std::string_view describe_peer_problem(const directory::PeerStatus& peer);

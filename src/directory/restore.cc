@@ -1,0 +1,80 @@
+#include "directory/restore.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "directory/call_record.h"
+
+namespace listcast::directory {
+namespace {
+
+constexpr uint64_t kOriginMask = 0xffff'ffff'0000'0000;
+
+const BackupShard& get_usable_shard(const Backup& backup, uint32_t shard_index,
+                                    bool keeps_members) {
+  const auto shard = backup.shards.find(shard_index);
+  if (shard == backup.shards.end()) {
+    throw BackupError(fmt::format(
+        "lacks shard {}: a restore saved it, with only the shards that were stopped then",
+        shard_index));
+  }
+  if (keeps_members && shard->second.source == BackupSource::kSeveralTimelines) {
+    throw BackupError(fmt::format(
+        "has several histories of shard {}, so --keep-members cannot tell who is a member",
+        shard_index));
+  }
+  return shard->second;
+}
+
+}  // namespace
+
+uint64_t derive_directory_id(uint64_t backup_id, Random& random) {
+  return backup_id ^ ((random() | 1) & ~kOriginMask);
+}
+
+bool have_common_origin(uint64_t left_id, uint64_t right_id) {
+  return ((left_id ^ right_id) & kOriginMask) == 0;
+}
+
+BackupShard merge_surviving_disks(std::span<const ShardSnapshot> snapshots) {
+  BackupShard shard{!has_common_timeline(snapshots) ? BackupSource::kSeveralTimelines
+                    : std::ranges::any_of(snapshots, &ShardSnapshot::is_intact)
+                        ? BackupSource::kOneTimeline
+                        : BackupSource::kNoIntactDisk};
+  for (const ShardSnapshot& snapshot : snapshots) merge_content(shard.content, snapshot.content);
+  return shard;
+}
+
+ShardInstallation prepare_installation(const Backup& backup, uint32_t shard_index,
+                                       const RestoreOptions& options, Random& random) {
+  const BackupShard& shard = get_usable_shard(backup, shard_index, options.keeps_members);
+  ShardInstallation installation{shard_index, options.directory_id, random() | 1, shard.content};
+  ShardContent& content = installation.content;
+  // Without an intact disk, any kick may be lost.
+  const bool keeps_members = options.keeps_members && shard.source != BackupSource::kNoIntactDisk;
+  if (!keeps_members) {
+    content.min_issue_time_ms = std::max<int64_t>(content.min_issue_time_ms,
+                                                  options.clock.now.time_since_epoch() / 1ms + 1);
+  }
+  uint64_t counter = std::max(options.counter, content.purge_floor);
+  for (const auto& [name, accepted] : content.values)
+    counter = std::max(counter, accepted.first.counter);
+  const Ballot ballot{counter + 1, installation.timeline_id};
+
+  for (auto& [name, accepted] : content.values) {
+    accepted.first = ballot;
+    if (accepted.second->members().empty()) continue;
+    CallRecord record(name, {.value = accepted.second, .may_be_restored = true}, ballot.counter,
+                      options.records_events, TimePoint(), options.clock, random);
+    if (!record.restore_call(shard.source == BackupSource::kMajority ? backup.time_ms : 0,
+                             keeps_members)) {
+      throw BackupError(
+          fmt::format("has a roster of call {:?} that this release cannot read", name));
+    }
+    accepted.second = record.build_value();
+  }
+  return installation;
+}
+
+}  // namespace listcast::directory
