@@ -25,8 +25,8 @@ struct Options {
   double burst_size = 100'000;
   double change_rate = 10'000;
   double change_seconds = 20;
-  std::vector<std::string> phases{"idle",    "list",   "burst",  "filters",
-                                  "rejoins", "floods", "outage", "node-loss"};
+  std::vector<std::string> phases{"idle",   "list",   "burst",     "filters", "rejoins",
+                                  "floods", "outage", "node-loss", "backup",  "restore"};
 };
 
 Workload make_light_workload(Duration duration) {
@@ -88,6 +88,8 @@ class Benchmark {
       nodes_.kill_node(0);
       time_restart("restart with the marker");
     }
+    if (has_phase("backup")) time_backups();
+    if (has_phase("restore")) time_restore();
     return error_count_;
   }
 
@@ -181,6 +183,32 @@ class Benchmark {
                to_seconds(io::read_clock() - start_time));
     std::fflush(stdout);
     if (page.calls.size() != std::min(options_.call_count, backend::kMaxPageSize)) ++error_count_;
+  }
+
+  void time_backups() {
+    const Workload workload{.duration = 10s, .rejoin_rate = 400};
+    run_phase("before the backups", workload);
+    const TimePoint end_time = io::read_clock() + workload.duration;
+    std::future<bool> is_successful = std::async(std::launch::async, [&] {
+      while (io::read_clock() < end_time) {
+        if (!nodes_.run_backup_command("backup")) return false;
+      }
+      return true;
+    });
+    run_phase("during continuous backups", workload);
+    if (!is_successful.get()) ++error_count_;
+  }
+
+  void time_restore() {
+    if (!nodes_.run_backup_command("backup")) ++error_count_;
+    for (size_t index = 0; index < nodes_.get_size(); ++index) nodes_.kill_node(index);
+    for (size_t index = 0; index < nodes_.get_size(); ++index) {
+      nodes_.erase_disk(index);
+      nodes_.start_node(index);
+    }
+    if (!nodes_.run_backup_command("restore", "--keep-members")) ++error_count_;
+    time_list();
+    run_phase("after the restore", make_light_workload(30s));
   }
 
   void time_restart(const char* name) {

@@ -74,6 +74,19 @@ void NodeGroup::wait_until_ready(size_t index) const {
   }
 }
 
+bool NodeGroup::run_backup_command(const std::string& action, const std::string& flag) const {
+  const std::filesystem::path& path = directory_.get_path();
+  io::SpawnOptions options{.arguments = {io::get_executable_path().replace_filename("listcast"),
+                                         "directory", action, path / "backup", "--cluster",
+                                         path / "cluster.toml"}};
+  if (!flag.empty()) options.arguments.push_back(flag);
+  const TimePoint start_time = io::read_clock();
+  const std::optional<int> exit_code = io::ChildProcess(options).wait_for_exit(5min);
+  fmt::print("{}: {:.2f} s\n", action, to_seconds(io::read_clock() - start_time));
+  std::fflush(stdout);
+  return exit_code == 0;
+}
+
 uint64_t NodeGroup::sum_counter(const char* name) const {
   uint64_t sum = 0;
   for (size_t index = 0; index < get_size(); ++index) {

@@ -22,6 +22,9 @@ class NodeGroup {
   void set_paused(bool is_paused);
   void erase_disk(size_t index) { processes_[index].erase_disk(); }
   void wait_until_ready(size_t index) const;
+  // Runs `listcast directory ACTION FILE [flag]`, always with the same file, and prints its time.
+  // Returns whether it succeeded.
+  bool run_backup_command(const std::string& action, const std::string& flag = "") const;
 
   // These cover the running nodes.
   uint64_t sum_counter(const char* name) const;

@@ -7,6 +7,7 @@ import http.client
 import http.server
 import json
 import secrets
+import shutil
 import signal
 import ssl
 import subprocess
@@ -420,3 +421,24 @@ def test_webhook_events_are_exact_after_failures_of_the_receiver_and_all_nodes(
     assert [events[2]["reason"], events[-2]["reason"]] == ["left", "call_ended"]
     assert events[-1]["type"] == "call.ended"
     assert events[-1]["duration_ms"] == events[-2]["duration_ms"]
+
+
+def test_restore_reports_lost_members_with_bounds_and_repeats_no_leave(
+    deployment: Deployment, context: listcast.Context, tmp_path: Path
+) -> None:
+    cluster, receiver = deployment.cluster, deployment.receiver
+    clients = [deployment.join_call(context, "call", identity) for identity in ("ann", "bob")]
+    cluster.run_command("directory", "backup", tmp_path / "backup")
+    clients[1].leave().wait()
+    wait_until(lambda: len(receiver.list_events("call")) == 3)
+    for name in NODES:
+        cluster.stop_node(name, signal.SIGKILL)
+        shutil.rmtree(cluster.get_data_directory(name))
+    for name in NODES:
+        cluster.start_node(name, "--backend-file", deployment.write_file(name))
+    cluster.run_command("directory", "restore", tmp_path / "backup")
+    wait_until(lambda: len(receiver.list_events("call")) == 6)
+    left, *lost = receiver.list_events("call")[2:]
+    assert [event["type"] for event in lost] == ["member.lost", "member.lost", "call.lost"]
+    assert left["type"] == "member.left" and "max_duration_ms" not in left
+    assert lost[1]["duration_ms"] <= left["duration_ms"] <= lost[1]["max_duration_ms"]

@@ -1,5 +1,5 @@
 // The events for the webhook: each saved change is reported at least once, and always alike.
-#include "tests/unit/directory/test_directory.h"
+#include "tests/unit/directory/restore_fixture.h"
 
 namespace listcast::directory {
 namespace {
@@ -7,7 +7,7 @@ namespace {
 using Type = CallEvent::Type;
 
 // Polls the nodes as their drivers do, and keeps what a receiver would.
-class EventsTest : public DirectoryTest {
+class EventsTest : public RestoreFixture {
  protected:
   EventsTest() {
     webhook_nodes = {0, 1, 2, 3, 4};
@@ -44,6 +44,16 @@ class EventsTest : public DirectoryTest {
                       : event.type == Type::kMemberLeft
                           ? event.identity + " " + to_string(event.reason)
                           : "end");
+    }
+    return lines;
+  }
+
+  std::vector<std::string> list_ends() const {
+    std::vector<std::string> lines;
+    for (const auto& [key, event] : events) {
+      if (event.type == Type::kMemberJoined) continue;
+      lines.push_back((event.type == Type::kCallEnded ? "call" : event.identity) +
+                      (event.earliest_end_ms ? " lost" : " left"));
     }
     return lines;
   }
@@ -248,6 +258,54 @@ TEST_F(EventsTest, EventsAfterARestoreOfAllReplicasHaveNewIds) {
     restore_disks(backups);
   }
   EXPECT_EQ(events_by_id.size(), 6);
+}
+
+TEST_F(EventsTest, RestoreRepeatsNoEndAndBoundsTheDurationsThatItHasLost) {
+  start_cluster();
+  TestClient& alice = join("alice");
+  const CallId call_id = alice.core->get_roster().call_id;
+  run_for(10s);
+  failing_nodes = {0, 1, 2};
+  TestClient& bob = join("bob");
+  const Backup backup = take_backup();
+  failing_nodes.clear();
+  leave(bob);
+  run_for(20s);
+  restore_backup(backup, /*keeps_members=*/false);
+  run_for(5s);
+  EXPECT_THAT(list_ends(), ElementsAre("bob left", "alice lost", "bob lost", "call lost"));
+  const CallEvent& lost = events.upper_bound({call_id, 3})->second;
+  EXPECT_NEAR(lost.earliest_end_ms.value_or(0) - lost.start_ms.value_or(0), 10'000, 500);
+  EXPECT_NEAR(lost.time_ms - lost.start_ms.value_or(0), 31'000, 500);
+
+  // The same backup again repeats neither an id nor a sequence number, which poll_nodes checks.
+  restore_backup(backup, /*keeps_members=*/false);
+  run_for(5s);
+  EXPECT_EQ(list_ends().size(), 7);
+  EXPECT_EQ(count_undelivered_records(), 0);
+}
+
+TEST_F(EventsTest, KeptMemberGetsALeaveOnlyIfItIsHeardAfterTheRestore) {
+  start_cluster();
+  TestClient& alice = join("alice");
+  for (const char* identity : {"bob", "carol", "dave", "eve"}) join(identity);
+  const Backup backup = take_backup();
+  leave(clients[1]);
+  const auto kick_member = [&](const std::string& identity) {
+    run_admin_request(0, {AdminRequest::Action::kKick, "call", identity});
+  };
+  kick_member("eve");
+  run_for(5s);
+  restore_backup(backup, /*keeps_members=*/true);
+  leave(clients[2]);
+  kick_member("eve");
+  run_for(20s);
+  kick_member("dave");
+  run_for(2min);
+  leave(alice);
+  run_for(1s);
+  EXPECT_THAT(list_ends(), ElementsAre("bob left", "eve left", "carol left", "eve lost",
+                                       "dave left", "bob lost", "alice left", "call left"));
 }
 
 TEST_F(EventsTest, RecoveryOfSingleReplicasChangesNoEventIdOrMemberId) {

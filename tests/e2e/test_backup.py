@@ -1,0 +1,184 @@
+"""`listcast directory init`, `backup` and `restore`, as docs/operations.md describes them."""
+
+import shutil
+import signal
+
+import pytest
+
+import listcast
+from harness.local_cluster import LISTCAST, Cluster, run_listcast, start_process, wait_until
+
+# Five nodes hold three replicas per shard, so a loss of two disks stops only some shards.
+NODES = [f"site-{index}-directory-0" for index in range(5)]
+CALLS = [f"call {index} ☎" for index in range(12)]
+
+
+def generate_cluster(make_cluster) -> Cluster:
+    settings = "[directory]\nreplica_count = 3\nshard_count = 16"
+    return make_cluster(site_count=5, relays_per_site=1, replica_count=5, settings=settings)
+
+
+def start_nodes(cluster, names=NODES):
+    for name in names:
+        cluster.start_node(name)
+
+
+def replace_disks(cluster, names=NODES):
+    for name in names:
+        cluster.stop_node(name, signal.SIGKILL)
+        shutil.rmtree(cluster.get_data_directory(name))
+    start_nodes(cluster, names)
+
+
+def wait_for_advice(cluster, text):
+    def get_output():
+        output = cluster.run_command("status", *NODES, exit_code=None).stdout
+        return output if text in output else None
+
+    return wait_until(get_output)
+
+
+def is_blank(cluster, name):
+    return cluster.fetch_json(name, "/v1/status")["disk"]["blank"]
+
+
+def list_calls(cluster):
+    return {call["name"] for call in cluster.run_json("call", "list")["calls"]}
+
+
+@pytest.fixture
+def directory(make_cluster):
+    """A cluster whose directory nodes run."""
+    cluster = generate_cluster(make_cluster)
+    start_nodes(cluster)
+    cluster.wait_until_ready(*NODES)
+    return cluster
+
+
+@pytest.fixture
+def context(directory):
+    with listcast.Context(directory.cluster_file) as client_context:
+        yield client_context
+
+
+def join_calls(cluster, context):
+    clients = [listcast.Client(context, cluster.create_token(call, "ann")) for call in CALLS]
+    for request in [client.join() for client in clients]:
+        request.wait()
+    return clients
+
+
+def test_init_needs_every_node_and_runs_once(make_cluster):
+    cluster = generate_cluster(make_cluster)
+    start_nodes(cluster, NODES[1:])
+    assert NODES[0] in cluster.run_command("directory", "init", "--wait=1", exit_code=3).stderr
+    start_nodes(cluster, NODES[:1])
+    wait_for_advice(cluster, "`listcast directory init`")
+    assert "all disks are empty" in cluster.run_command("directory", "restore", exit_code=6).stderr
+    cluster.run_command("directory", "init")
+    cluster.run_command("status", *NODES)
+    replace_disks(cluster, NODES[1:])
+    assert f"{NODES[0]} has data" in cluster.run_command("directory", "init", exit_code=6).stderr
+
+
+def test_backup_beside_a_dead_node_restores_a_total_loss(directory, context, tmp_path):
+    backup = tmp_path / "my backup"
+    clients = join_calls(directory, context)
+    kicked_token = directory.create_token(CALLS[0], "eve")
+    unused_token = directory.create_token(CALLS[0], "bob")
+    directory.run_command("call", "kick", CALLS[0], "eve", exit_code=4)
+    directory.stop_node(NODES[0], signal.SIGKILL)
+    assert directory.run_json("directory", "backup", backup)["call_count"] == len(CALLS)
+    assert backup.stat().st_mode & 0o077 == 0
+    start_nodes(directory, NODES[:1])
+    result = directory.run_command("directory", "restore", backup, exit_code=6)
+    assert "every shard is running" in result.stderr
+
+    replace_disks(directory)
+    result = directory.run_command("directory", "restore", backup, "--keep-members")
+    assert "Repeat every later kick" in result.stdout
+    assert list_calls(directory) == set(CALLS)
+    with pytest.raises(listcast.ListcastError, match="kick"):
+        listcast.Client(context, kicked_token).join().wait()
+    listcast.Client(context, unused_token).join().wait()
+    clients[1].leave().wait()
+    assert list_calls(directory) == set(CALLS) - {CALLS[1]}
+
+    replace_disks(directory)
+    assert len(directory.run_json("directory", "restore", backup)["restored_shards"]) == 16
+    assert list_calls(directory) == set()
+    with pytest.raises(listcast.ListcastError, match="restore"):
+        listcast.Client(context, unused_token).join().wait()
+    listcast.Client(context, directory.create_token(CALLS[0], "bob")).join().wait()
+
+
+def test_remaining_disks_restore_only_the_stopped_shards(directory, context, tmp_path):
+    clients = join_calls(directory, context)
+    wait_until(lambda: 3 * len(CALLS) == sum(
+        directory.fetch_json(name, "/v1/status")["call_count"] for name in NODES))
+    replace_disks(directory, NODES[:2])
+    advice = wait_for_advice(directory, "`listcast directory restore`")
+    assert f"{NODES[2]} blocks" not in advice
+    result = directory.run_json("directory", "restore", "--keep-members", cwd=tmp_path)
+    assert 0 < len(result["restored_shards"]) < 16
+    assert list_calls(directory) == set(CALLS)
+    clients[0].leave().wait()
+
+    replace_disks(directory)
+    saved_file = tmp_path / result["saved_file"]
+    assert "lacks shard" in directory.run_command(
+        "directory", "restore", saved_file, exit_code=2).stderr
+
+
+def test_wrong_file_changes_nothing(directory, make_cluster, tmp_path):
+    backup, foreign, wrong = (tmp_path / name for name in ("backup", "foreign", "wrong"))
+    directory.run_command("directory", "backup", backup)
+    content = backup.read_bytes()
+    keys = directory.keys_file.read_bytes()
+    assert "no backup file" in directory.run_command(
+        "directory", "backup", directory.keys_file, exit_code=2).stderr
+    assert directory.keys_file.read_bytes() == keys
+    other_cluster = generate_cluster(make_cluster)
+    start_nodes(other_cluster)
+    other_cluster.wait_until_ready(*NODES)
+    other_cluster.run_command("directory", "backup", foreign)
+
+    replace_disks(directory, NODES[1:])
+    assert "another directory" in directory.run_command(
+        "directory", "restore", foreign, exit_code=2).stderr
+    replace_disks(directory)
+    for wrong_content, cause in [
+        (content[:-1], "is truncated"),
+        (content[:60] + bytes([content[60] ^ 1]) + content[61:], "is damaged"),
+        (keys, "is no file of"),
+        (foreign.read_bytes(), "another cluster"),
+    ]:
+        wrong.write_bytes(wrong_content)
+        assert cause in directory.run_command("directory", "restore", wrong, exit_code=2).stderr
+    assert all(is_blank(directory, name) for name in NODES)
+    directory.run_command("directory", "restore", backup)
+
+
+@pytest.mark.parametrize("victim", ["command", "node"])
+def test_interrupted_restore_can_be_repeated(directory, context, tmp_path, victim):
+    backup = tmp_path / "backup"
+    clients = join_calls(directory, context)
+    directory.run_command("directory", "backup", backup)
+    replace_disks(directory)
+    wait_for_advice(directory, "`listcast directory restore FILE`")
+    arguments = ["directory", "restore", backup, "--keep-members"]
+    options = {"cwd": tmp_path, "env": directory.environment}
+    with start_process([LISTCAST, *arguments, "--wait=1"], **options) as process:
+        while process.poll() is None and is_blank(directory, NODES[0]):
+            pass
+        if victim == "command":
+            process.kill()
+        else:
+            directory.stop_node(NODES[0], signal.SIGKILL)
+    if victim == "node":
+        start_nodes(directory, NODES[:1])
+    # The first run may have finished.
+    assert run_listcast(*arguments, exit_code=None, **options).returncode in (0, 6)
+    directory.wait_until_ready(*NODES)
+    assert list_calls(directory) == set(CALLS)
+    clients[0].leave().wait()
