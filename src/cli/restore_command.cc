@@ -32,11 +32,26 @@ std::set<uint32_t> list_stopped_shards(const Reports& reports) {
   return indexes;
 }
 
-size_t count_unavailable_shards(const DirectoryNodes& nodes, const Reports& reports) {
-  size_t count = 0;
-  for (uint32_t index = 0; index < nodes.get_config().directory.shard_count; ++index)
-    count += list_serving_nodes(reports, index).empty() ? 1 : 0;
-  return count;
+std::vector<uint32_t> list_unavailable_shards(const DirectoryNodes& nodes, const Reports& reports) {
+  std::vector<uint32_t> indexes;
+  for (uint32_t index = 0; index < nodes.get_config().directory.shard_count; ++index) {
+    if (list_serving_nodes(reports, index).empty()) indexes.push_back(index);
+  }
+  return indexes;
+}
+
+// Whether a node that the cluster file no longer has is all that some node's shards wait for.
+bool awaits_only_removed_node(const cluster::ClusterConfig& config, const Reports& reports) {
+  bool is_awaited = false;
+  for (const NodeReport& report : reports) {
+    for (const nlohmann::json& peer : report.status.at("peers")) {
+      if (peer.at("blocked_shard_count") == 0) continue;
+      if (cluster::find_node(config.directories, peer.at("name").get<std::string>()) != nullptr)
+        return false;
+      is_awaited = true;
+    }
+  }
+  return is_awaited;
 }
 
 std::optional<size_t> find_foreign_disk(const Reports& reports) {
@@ -46,11 +61,11 @@ std::optional<size_t> find_foreign_disk(const Reports& reports) {
   return std::nullopt;
 }
 
-// Returns once every node runs, and each shard is either available or stopped. A shard that only
-// recovers would lose the changes that its disks hold.
+// Returns once every node runs, and each shard is either available or stopped, or has waited for a
+// removed node throughout `timeout`. A shard that only recovers would lose what its disks hold.
 Reports wait_for_stops(const DirectoryNodes& nodes, Duration timeout) {
   const auto count_undecided_shards = [&](const Reports& reports) {
-    return count_unavailable_shards(nodes, reports) - list_stopped_shards(reports).size();
+    return list_unavailable_shards(nodes, reports).size() - list_stopped_shards(reports).size();
   };
   Reports reports = nodes.wait_for_reports(
       [&](const Reports& latest) {
@@ -73,7 +88,8 @@ Reports wait_for_stops(const DirectoryNodes& nodes, Duration timeout) {
                        fmt::format("{} runs on another cluster file; distribute this one first",
                                    nodes.get_name(index)));
   }
-  if (const size_t count = count_undecided_shards(reports); count > 0) {
+  if (const size_t count = count_undecided_shards(reports);
+      count > 0 && !awaits_only_removed_node(nodes.get_config(), reports)) {
     throw CommandError(ExitCode::kUnavailable,
                        fmt::format("{} shards are still recovering, or wait for a node that their "
                                    "replicas do not reach; see `listcast status`",
@@ -84,8 +100,7 @@ Reports wait_for_stops(const DirectoryNodes& nodes, Duration timeout) {
 
 Backup read_surviving_disks(const DirectoryNodes& nodes, const Reports& reports) {
   Backup backup = describe_directory(nodes.get_config(), reports);
-  const std::set<uint32_t> stopped = list_stopped_shards(reports);
-  const std::vector<uint32_t> indexes(stopped.begin(), stopped.end());
+  const std::vector<uint32_t> indexes = list_unavailable_shards(nodes, reports);
   for (const uint32_t index : indexes) backup.shards[index] = {};
   const auto read_shard = [&](size_t position) {
     // A node that a step has moved the shard from may still hold it.
@@ -251,7 +266,7 @@ class RestoreCommand final : public Command {
     const Reports reports = nodes.wait_for_reports(
         [&](const Reports& latest) { return std::ranges::all_of(latest, is_ready); },
         1s * wait_seconds_);
-    if (const size_t count = count_unavailable_shards(nodes, reports); count > 0) {
+    if (const size_t count = list_unavailable_shards(nodes, reports).size(); count > 0) {
       throw CommandError(ExitCode::kUnavailable,
                          fmt::format("{} shards have not started yet; if `listcast status` shows "
                                      "them as stopped, {}",

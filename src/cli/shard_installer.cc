@@ -42,7 +42,7 @@ std::string upload_shard(const DirectoryNodes& nodes,
   return checksum;
 }
 
-// A replica refuses once the others have started the shard, and then copies it from them.
+// A replica refuses if the shard has a majority, from which the others then copy it.
 bool install_upload(const DirectoryNodes& nodes, uint32_t shard_index,
                     const std::string& checksum) {
   std::atomic<uint32_t> installed_count = 0;
@@ -52,7 +52,7 @@ bool install_upload(const DirectoryNodes& nodes, uint32_t shard_index,
                                                 {{"checksum", checksum}});
     if (nlohmann::json::parse(body).at("installed")) ++installed_count;
   });
-  return installed_count > nodes.get_config().directory.replica_count / 2;
+  return installed_count == nodes.get_config().directory.replica_count;
 }
 
 }  // namespace

@@ -109,8 +109,8 @@ OperationResult CallRecord::dispatch_operation(const Operation& operation) {
     case Kind::kEraseEvents:
       erased_version_ = std::max(erased_version_, operation.event_version);
       break;
-    case Kind::kConfirmMember:
-      confirmed_incarnations_.push_back(operation.requester);
+    case Kind::kConfirmMembers:
+      std::ranges::copy(operation.incarnations, std::back_inserter(confirmed_incarnations_));
       break;
     case Kind::kStoreRevocations:
       begin_change();

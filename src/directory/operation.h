@@ -36,8 +36,8 @@ struct Operation {
     kStoreEvents,
     // Erases the events up to `event_version`.
     kEraseEvents,
-    // The requester has been heard since a restore. See MemberSecret::restored_presence_ms.
-    kConfirmMember,
+    // The `incarnations` have been heard since a restore. See MemberSecret::restored_presence_ms.
+    kConfirmMembers,
   };
 
   Kind kind{};
@@ -84,6 +84,7 @@ struct Operation {
   uint64_t call_id = 0;
   std::vector<uint32_t> silent_members;
   Duration silence{};
+  std::vector<uint64_t> incarnations;
   ValuePointer events;
   uint64_t event_version = 0;
   // kRewrite: a version that a member holds. A value below it gets a higher one, because the member

@@ -29,6 +29,8 @@ constexpr double kMaxTimedPushBurst = 256;
 constexpr Duration kRepairDelay = 900ms;
 // One token opens any number of sessions. This bounds their cost per commit.
 constexpr size_t kMaxWatcherCount = 256;
+// After a restore all members reconnect at once, and their own requests go first.
+constexpr size_t kMaxConfirmationBacklog = 256;
 
 // A watcher that is still joining gets its first roster with the answer to its join.
 void observe_join(ClientSession& client, const proto::CallValue& committed_value) {
@@ -88,15 +90,21 @@ void WatchService::handle_poll(ClientSession& client, const membership::proto::R
     schedule_repair(client.call_name, call, now);
   }
   if (const proto::MemberSecret* member = find_member(*entry->value, client.incarnation)) {
-    if (is_poll && member->restored_presence_ms() != 0) {
-      proposer_.submit_operation(*client.shard, client.call_name,
-                                 {.kind = Operation::Kind::kConfirmMember,
-                                  .requester = client.incarnation,
-                                  .identity_hash = client.identity_hash},
-                                 nullptr);
-    }
+    if (is_poll && member->restored_presence_ms() != 0) confirm_watchers(client);
     expiry_.handle_member_poll(client, member->member_id(), *entry->value, request);
   }
+}
+
+// A later poll repeats what this omits.
+void WatchService::confirm_watchers(const ClientSession& client) {
+  if (proposer_.get_operation_count() >= kMaxConfirmationBacklog ||
+      proposer_.has_operations(client.call_name)) {
+    return;
+  }
+  proposer_.submit_operation(
+      *client.shard, client.call_name,
+      {.kind = Operation::Kind::kConfirmMembers, .incarnations = list_watchers(client.call_name)},
+      nullptr);
 }
 
 bool WatchService::add_watcher(Call& call, ClientSession& client, const Register* entry) {

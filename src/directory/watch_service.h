@@ -46,6 +46,8 @@ class WatchService {
 
   // Returns false if the identity has too many watchers.
   bool add_watcher(Call& call, ClientSession& client, const Register* entry);
+  // Stores that the watchers of the client's call have been heard since a restore.
+  void confirm_watchers(const ClientSession& client);
   void store_address(const ClientSession& client);
   void send_watch_response(ClientSession& client, membership::proto::Response response);
   void push_commit(ClientSession& client, const Commit& commit, bool is_poll_answer);

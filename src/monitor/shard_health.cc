@@ -220,7 +220,8 @@ ShardHealth assess_shards(const cluster::ClusterConfig& config, std::span<const 
          "replicas have backups from before that",
          "Start it on the previous cluster file, with an empty data "
          "directory if its own is lost. If its machine is gone, first run "
-         "`listcast cluster move-directory` on a copy of that file."});
+         "`listcast cluster move-directory` on a copy of that file. Or run `listcast directory "
+         "restore`, which loses what only it holds."});
   }
   for (const auto& [node, shard_count] : blocked_shard_counts) {
     std::optional<ShardBlocker> blocker = diagnose_node(config, reports, node);

@@ -199,7 +199,11 @@ class Cluster:
             )
 
     def start_all(self) -> None:
-        """Starts the nodes that are not running, and waits until all are ready."""
+        """Starts the nodes that are not running, and waits until all are ready.
+
+        As with `listcast up`, a directory whose disks are all empty is initialized.
+        """
+        self._is_initialized = False
         for name in self.read_nodes():
             if name not in self.processes:
                 self.start_node(name)
@@ -217,7 +221,8 @@ class Cluster:
 
         The first call at which all directory nodes run initializes the directory.
         """
-        if not self._is_initialized and self.read_nodes("directory").keys() <= self.processes.keys():
+        is_complete = self.read_nodes("directory").keys() <= self.processes.keys()
+        if is_complete and not self._is_initialized:
             self.initialize_directory()
         self.run_command("status", "--wait", TIMEOUT_SECONDS, *names)
 
