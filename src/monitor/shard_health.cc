@@ -1,5 +1,6 @@
 #include "monitor/shard_health.h"
 
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <map>
@@ -95,16 +96,30 @@ std::optional<ShardBlocker> diagnose_node(const cluster::ClusterConfig& config,
                   node.peer_address.advertised.to_string()));
 }
 
-ShardBlocker describe_stop(const std::string& node_name, const std::string& reason) {
+// `start_times_ms` has the start of each disk's timeline, by node name.
+std::string describe_history(const std::string& node_name, const json& start_times_ms) {
+  const int64_t time_ms = start_times_ms.at(node_name);
+  const auto [earliest, latest] = std::minmax_element(start_times_ms.begin(), start_times_ms.end());
+  if (*earliest == *latest) return "its disk has another history than a peer's";
+  const bool is_latest = *latest == time_ms;
+  return fmt::format("its disk's history began {}, {} than that of {}",
+                     time_ms == 0 ? "before the upgrade"
+                                  : fmt::format("at {:%FT%TZ}", fmt::gmtime(time_ms / 1000)),
+                     is_latest ? "later" : "earlier", (is_latest ? earliest : latest).key());
+}
+
+ShardBlocker describe_stop(const std::string& node_name, const json& shard) {
+  const std::string reason = shard.at("reason");
   if (reason == "uninitialized") {
     return {node_name, 0, "its disk is empty, like those of all directory nodes",
             "For a new cluster, run `listcast directory init`. If the disks were lost, run "
             "`listcast directory restore FILE` instead."};
   }
   if (reason == "timelines_differ") {
-    return {node_name, 0, "its disk has another history than a peer's",
-            "Find the node that got an old copy of its files, and restart it with an empty data "
-            "directory. If you cannot tell, run `listcast directory restore`."};
+    return {node_name, 0, describe_history(node_name, shard.at("timeline_start_times_ms")),
+            "Stop each node that got an old copy of its files (normally the earlier history, even "
+            "if most disks have it), move its data directory aside, and start it again. If you "
+            "cannot tell, run `listcast directory restore`."};
   }
   return {node_name, 0, "its disk is empty or damaged, like most of those shards' disks",
           "Restart the nodes on their original disks. If those are lost, run `listcast directory "
@@ -113,16 +128,15 @@ ShardBlocker describe_stop(const std::string& node_name, const std::string& reas
 
 // Returns one blocker per disk that a stopped shard names, with the reason of the first such shard.
 std::vector<ShardBlocker> list_stopping_disks(std::span<const NodeReport> reports) {
-  std::map<std::string, std::map<uint32_t, std::string>> reasons;
+  std::map<std::string, std::map<uint32_t, json>> named_shards;
   for (const NodeReport& report : reports) {
     if (!report.status.contains("stopped_shards")) continue;
     for (const json& shard : report.status.at("stopped_shards")) {
-      for (const json& name : shard.at("nodes"))
-        reasons[name][shard.at("index")] = shard.at("reason");
+      for (const json& name : shard.at("nodes")) named_shards[name][shard.at("index")] = shard;
     }
   }
   std::vector<ShardBlocker> blockers;
-  for (const auto& [name, shards] : reasons)
+  for (const auto& [name, shards] : named_shards)
     blockers.emplace_back(describe_stop(name, shards.begin()->second)).shard_count = shards.size();
   return blockers;
 }

@@ -78,7 +78,8 @@ json format_stopped_shards(const std::vector<directory::StoppedShard>& shards) {
   for (const directory::StoppedShard& shard : shards) {
     entries.push_back({{"index", shard.index},
                        {"reason", describe_stop_reason(shard.reason).name},
-                       {"nodes", shard.node_names}});
+                       {"nodes", shard.node_names},
+                       {"timeline_start_times_ms", shard.timeline_start_times_ms}});
   }
   return entries;
 }

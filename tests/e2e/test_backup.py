@@ -130,6 +130,35 @@ def test_remaining_disks_restore_only_the_stopped_shards(directory, context, tmp
         "directory", "restore", saved_file, exit_code=2).stderr
 
 
+def test_status_tells_old_copies_from_the_only_current_disk(own_cluster, tmp_path):
+    cluster, nodes = own_cluster, NODES[:3]
+
+    def restore_copies(names):
+        for name in names:
+            cluster.stop_node(name)
+            shutil.rmtree(cluster.get_data_directory(name))
+            shutil.copytree(tmp_path / name, cluster.get_data_directory(name))
+        start_nodes(cluster, names)
+
+    for name in nodes:
+        cluster.stop_node(name)
+        shutil.copytree(cluster.get_data_directory(name), tmp_path / name)
+    cluster.start_all()
+    # This cold start begins a new timeline.
+    restore_copies(nodes)
+    cluster.wait_until_ready()
+    with listcast.Context(cluster.cluster_file) as context:
+        clients = join_calls(cluster, context)
+        wait_until(lambda: cluster.fetch_json(nodes[2], "/v1/status")["call_count"] == len(clients))
+        restore_copies(nodes[:2])
+        wait_until(lambda: "later than" in cluster.run_command("status", exit_code=6).stdout)
+        blockers = cluster.run_json("status", exit_code=6)["shard_blockers"]
+        assert [item["node"] for item in blockers if "earlier than" in item["cause"]] == nodes[:2]
+        replace_disks(cluster, nodes[:2])
+        cluster.run_command("directory", "restore", "--keep-members", cwd=tmp_path)
+        assert list_calls(cluster) == set(CALLS)
+
+
 def test_wrong_file_changes_nothing(directory, make_cluster, tmp_path):
     backup, foreign, wrong = (tmp_path / name for name in ("backup", "foreign", "wrong"))
     directory.run_command("directory", "backup", backup)

@@ -1,8 +1,8 @@
 """The files that each earlier release wrote open whole. Never regenerate them.
 
 Each release-*/ holds a cluster that was killed during two calls and a key rotation, after a relay
-failure. expected.json is what that release's own API returned just before. From 0.4.0 on there is also a
-kick from the call "ended", whose events no webhook has accepted.
+failure. expected.json is what that release's own API returned just before. From 0.4.0 on there is
+also a kick from the call "ended", whose events no webhook has accepted.
 """
 
 import json
