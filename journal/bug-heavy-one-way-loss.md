@@ -1,4 +1,6 @@
-# T31-1: heavy one-way loss lists a relay link's clean direction (open)
+# T31-1: heavy one-way loss lists a relay link's clean direction
+
+[Since fixed](bug-verdicts-beyond-observation.md).
 
 **Found by** an independent tester on real processes, at 85 to 97% loss. It is also in 0.4.0.
 

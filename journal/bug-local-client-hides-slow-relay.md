@@ -1,5 +1,7 @@
 # T35-6: a client on a relay's host hid its `slow` verdict
 
+The bound by clients, and with it the limit below, [has been removed](bug-verdicts-beyond-observation.md).
+
 **Found by** an independent tester, as a regression of `7eb216b`. With all output of a host delayed by 250 ms and one SDK client on it, the history had no `slow` or `failover` row in 3 of 3 runs.
 
 **Cause.** The shortest client round trip bounds the host's delay, and only gateways were exempt. A local client bypasses the interface too.

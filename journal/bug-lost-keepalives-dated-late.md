@@ -1,4 +1,6 @@
-# T38-6: a quiet member's lost keepalives became a `loss` row when it spoke (partly open)
+# T38-6: a quiet member's lost keepalives became a `loss` row when it spoke
+
+[Since fixed](bug-loss-dated-at-settlement.md).
 
 **Found by** an independent tester, in 3 or 4 of 12 calls, and not in 0.4.0.
 

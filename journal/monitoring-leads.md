@@ -12,6 +12,6 @@ Independent testers suspected these from reading release 0.4.0. Unless a row nam
 | A damaged history, and a failed write that drops calls | [Fixed](bug-monitor-disk-faults.md). |
 | Two threads undercount bursty loss | Not reproduced: `CountsEveryDropOfBurstsOnALinkBetweenTwoThreads`. |
 | Expired drop notices count as the relay's drops | They are excluded. |
-| Drops from memory pressure count as corruption | Plausible, because a drop counts as an overflow only if the buffer was full. Not reproduced: `udp_mem` is a setting of the whole host. |
+| Drops from memory pressure count as corruption | [Fixed](bug-memory-pressure-as-corruption.md). |
 | Direct paths get no verdict | No node has their counters. |
 | The monitor's gateway logic is untested | `GatewayFleetTest` and `test_browser_monitoring.py`. |
