@@ -1,5 +1,7 @@
 # An overloaded gateway
 
+[gateway-admission.md](gateway-admission.md) replaces this controller.
+
 Past its capacity a gateway read its sockets ever later. Audio was seconds late, the kernel dropped packets uncounted, and `status` said `ready`.
 
 ## Options

@@ -41,7 +41,7 @@ void write_metrics(const GatewayStatus& status, admin::MetricsWriter& writer) {
                    status.overload.has_value());
   writer.add_gauge("listcast_gateway_full", "1 while the load admits no join.",
                    !status.admits_joins);
-  writer.add_gauge("listcast_gateway_utilization",
+  writer.add_gauge("listcast_gateway_utilization_ratio",
                    "The media thread's used share of its processor time.",
                    status.load.utilization.total);
   writer.add_gauge("listcast_gateway_members", "Browsers that are in a call.", status.member_count);

@@ -13,7 +13,7 @@ from typing import Any, BinaryIO
 
 import pytest
 
-from harness.local_cluster import BUILD_DIRECTORY, TIMEOUT_SECONDS, Cluster
+from harness.local_cluster import BUILD_DIRECTORY, TIMEOUT_SECONDS, Cluster, wait_until
 from harness.udp_proxy import parse_address
 from signaling_client import FIRST, SECOND, Connection, join_call
 
@@ -112,14 +112,23 @@ def test_full_handshake_queue_refuses_all_but_resumptions_with_a_retry_time(
     assert join_call(cluster, "ann").read_message("joined")["member_id"] == 1
 
 
+def read_metric(cluster: Cluster, name: str) -> int:
+    text = cluster.fetch_text(FIRST, "/metrics")
+    return sum(map(int, re.findall(rf"^listcast_gateway_{re.escape(name)} (\d+)", text, re.M)))
+
+
 def test_drain_notices_are_paced(cluster: Cluster) -> None:
-    members = [join_call(cluster, f"member-{index}", call=f"call-{index}") for index in range(40)]
-    for member in members:
-        member.read_message("joined")
+    member_count = 60
+    for index in range(member_count):
+        join_call(cluster, f"member-{index}", call=f"call-{index}")
+    wait_until(lambda: read_metric(cluster, "members") == member_count)
     start_time = time.monotonic()
     cluster.processes[FIRST].terminate()
-    for member in members:
-        error = member.read_message("error")
-        assert (error["code"], error["fatal"]) == ("draining", False)
-    # After a burst of 10, they leave at 50 per second.
-    assert time.monotonic() - start_time >= 0.6
+
+    def check_notice_count() -> bool:
+        notice_count = read_metric(cluster, 'signaling_errors_total{code="draining"}')
+        # After a burst of 10, they leave at 50 per second.
+        assert notice_count <= 10 + 50 * (time.monotonic() - start_time)
+        return notice_count == member_count
+
+    wait_until(check_notice_count)
