@@ -1,8 +1,6 @@
 // Replaces the disks of a running directory, and acts as its operator.
 #pragma once
 
-#include <ranges>
-
 #include "directory/register_store.h"
 #include "tests/unit/directory/placement_fixture.h"
 
@@ -87,7 +85,9 @@ class RecoveryFixture : public PlacementFixture {
     check_stop(node, StopReason::kTimelinesDiffer, {0, 1, 2});
     for (const StoppedShard& shard : get_status(node).stopped_shards) {
       const auto& times_ms = shard.timeline_start_times_ms;
-      const int64_t latest_time_ms = std::ranges::max(std::views::values(times_ms));
+      int64_t latest_time_ms = 0;
+      for (const auto& [name, time_ms] : times_ms)
+        latest_time_ms = std::max(latest_time_ms, time_ms);
       for (size_t index = 0; index < nodes.size(); ++index) {
         EXPECT_EQ(times_ms.at(nodes[index].name) < latest_time_ms,
                   std::ranges::count(earlier_nodes, index) > 0);
