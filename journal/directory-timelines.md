@@ -44,6 +44,7 @@ An added node's disk is empty, and looks like one that has lost its votes. The f
 
 After these fixes 4,000 seeds of `RandomHistoryTest` pass, with 8 rounds each. CI runs 16.
 
+The simulator, whose operator empties a disk that stops a shard, failed none of 3,538 fresh seeds with directory faults, and both planted disk bugs still break P1.
 Without the check of a cold start, 14 of those 16 seeds fail. On real processes, three rolling upgrades from the binary of 0.5.0 kept all 48 to 96 joins: one plain, one with a reboot per node, and one with
 emptied disks and a power loss of all nodes at each mixed stage. In each, a file from before the upgrade then stopped a cold start.
 
