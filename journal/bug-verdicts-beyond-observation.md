@@ -7,6 +7,7 @@
 | `congestion` of a downlink, 73 seeds | The relay's queue dropped video; the link dropped nothing. | The hop is `client_queue`. The delays of both directions are evidence, and no longer select a hop. | `sim.seed_3009037`, `VideoThatWaitsFor*` |
 | `unreachable` home link, 4 seeds | A queue of 1 s filled. The real silences of the uplinks were 0.56 to 0.98 s: "1 s" was two samples. | A silence needs missing datagrams, or must outlast a full queue and a retry. | `ShortSilenceIsAnOutageOnlyIfDatagramsAreMissing` |
 | `unreachable` relay link, 3 seeds | The neighbor sent nothing for 8 s, because nobody asked it to. | See "A suppressed keepalive". | `UnansweredFeedbackDoesNotSuppressTheKeepalive` |
+| `congestion` of the queue to a free link, seed 9107622 after the fixes above | Replayed drop notices had 10 ms to live, and were held for 20 ms. | No hold outlasts a record's lifetime. | `sim.seed_9107622` |
 | The clean direction beside 85 to 97% loss | The neighbor was idle, or had heard one notice. | See "The direction of an outage". | `HeavyOneWayLossDoesNotListTheCleanDirection` |
 | No `slow` beside a client in a container | All round trips had risen. | That is `slow` on `all_relay_links`. The bound by clients' round trips and its exemptions are gone. | `ClientInAContainerDoesNotHideTheDelayOfItsHost` |
 

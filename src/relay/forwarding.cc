@@ -15,8 +15,8 @@ constexpr uint8_t kInitialHopLimit = 5;
 constexpr size_t kMaxRunCount = 24;
 // A drop notice is held for one audio packet interval, so that it needs no datagram of its own.
 constexpr Duration kDropNoticeHoldTime = 20ms;
-// A replay that expired before its first flush would count as congestion of its new link.
-constexpr Duration kMinReplayLifetime = 10ms;
+// A replayed or held record that expired before its first flush would count as congestion.
+constexpr Duration kMinSendLifetime = 10ms;
 
 bool can_forward(const Hop& from, const wire::MediaHeader& header, const Branch& branch) {
   // Sending an entry back unchanged would start a loop. A rewritten entry has no backup.
@@ -167,9 +167,10 @@ void RelayCore::send_copies(TimePoint now, const PacketRun& run, const ListSplit
   // them is neither held nor kept for repair.
   const bool is_flood = header.is_sheddable() && header.media_class != wire::MediaClass::kVideo &&
                         (run.is_drop_notice || is_overloaded(now) || !scheduler_.is_empty());
-  link::SendOptions options =
-      make_send_options(header.media_class, run.is_drop_notice, run.arrival_time,
-                        is_flood ? now : get_downlink_deadline(now, run));
+  const TimePoint deadline = std::min(get_downlink_deadline(now, run),
+                                      run.arrival_time + kRecordLifetime - kMinSendLifetime);
+  link::SendOptions options = make_send_options(header.media_class, run.is_drop_notice,
+                                                run.arrival_time, is_flood ? now : deadline);
   for (const wire::Receiver& receiver : split.get_local()) {
     Attachments::Downlink& downlink = *attachments_.find_downlink(header.call, receiver.member);
     if (!downlink.admit_records(now, header, run.packets.size())) {
@@ -275,7 +276,7 @@ void RelayCore::handle_path_suspect(TimePoint now, const Hop& to, link::Session&
           {to.member, self_, attachments_.find_downlink(to.call, to.member)->backup});
     }
     const TimePoint expiry_time =
-        std::clamp(record.options.expiry_time, now + kMinReplayLifetime, now + kRecordLifetime);
+        std::clamp(record.options.expiry_time, now + kMinSendLifetime, now + kRecordLifetime);
     const PacketRun run(expiry_time - kRecordLifetime, Hop::for_relay(self_), *media);
     Network network{*this, now, header};
     const ListSplit split(header.receivers, self_, network, SuspectPolicy::kReplay);

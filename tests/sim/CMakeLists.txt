@@ -51,7 +51,7 @@ endforeach()
 # The probes of an avoided link have suppressed its keepalive.
 add_test(NAME sim.seed_7049004 COMMAND listcast-sim --seed 7049004)
 # A replay expires at once; a relay's pause hides the age of an idle session's gaps.
-foreach(seed 6003652 1012)
+foreach(seed 6003652 9107622 1012)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})
 endforeach()
 # Queues and pauses that have caused verdicts on other hops.
