@@ -59,8 +59,16 @@ void AdminServer::start() {
 }
 
 void AdminServer::add_route(Method method, const std::string& pattern, Handler handler) {
-  server_.add_route({method, pattern, std::bind_front(&AdminServer::check_token, this)},
-                    add_challenge(std::move(handler)));
+  server_.add_route(
+      {method, pattern, std::bind_front(&AdminServer::check_token, this, std::cref(tokens_))},
+      add_challenge(std::move(handler)));
+}
+
+void AdminServer::add_privileged_route(Method method, const std::string& pattern, Handler handler) {
+  server_.add_route(
+      {method, pattern,
+       std::bind_front(&AdminServer::check_token, this, std::cref(privileged_tokens_))},
+      add_challenge(std::move(handler)));
 }
 
 void AdminServer::add_public_route(const std::string& pattern, Handler handler) {
@@ -72,15 +80,20 @@ void AdminServer::set_tokens(std::vector<std::string> tokens) {
   tokens_ = std::move(tokens);
 }
 
-void AdminServer::check_token(const HttpRequest& request) {
+void AdminServer::set_privileged_tokens(std::vector<std::string> tokens) {
+  const std::lock_guard lock(tokens_mutex_);
+  privileged_tokens_ = std::move(tokens);
+}
+
+void AdminServer::check_token(const std::vector<std::string>& tokens, const HttpRequest& request) {
   const std::lock_guard lock(tokens_mutex_);
   const auto is_listed = [&](std::string_view presented) {
-    return std::ranges::any_of(tokens_, std::bind_front(matches_secret, presented));
+    return std::ranges::any_of(tokens, std::bind_front(matches_secret, presented));
   };
   const std::string_view token = get_bearer_token(request);
   if (!token.empty() && (is_listed(token) || (derive_token_ && is_listed(derive_token_(token)))))
     return;
-  if (verifier_.verify_request(io::read_clock(), tokens_, request.get_header_field("authorization"),
+  if (verifier_.verify_request(io::read_clock(), tokens, request.get_header_field("authorization"),
                                request.request_line)) {
     return;
   }

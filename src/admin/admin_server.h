@@ -52,6 +52,8 @@ class AdminServer {
   // the whole percent-decoded path, such as "/v1/calls/(.+)". The first match wins. Add all routes
   // before start().
   void add_route(Method method, const std::string& pattern, Handler handler);
+  // The same for a route that accepts only the tokens of set_privileged_tokens.
+  void add_privileged_route(Method method, const std::string& pattern, Handler handler);
   // Adds a GET route that requires no token.
   void add_public_route(const std::string& pattern, Handler handler);
 
@@ -65,21 +67,24 @@ class AdminServer {
   // POST /v1/reload raises that signal and returns the outcome.
   void run_reload(const std::function<void()>& reload) { reloader_.run_reload(reload); }
 
-  // Thread-safe.
+  // Both are thread-safe.
   void set_tokens(std::vector<std::string> tokens);
+  void set_privileged_tokens(std::vector<std::string> tokens);
   uint16_t get_port() const { return server_.get_port(); }
 
  private:
-  void check_token(const HttpRequest& request);
+  // `tokens` is one of the two members.
+  void check_token(const std::vector<std::string>& tokens, const HttpRequest& request);
   // Call it with `tokens_mutex_` locked.
   std::string make_challenge();
   // Each response then offers the current nonce, so that a client's next request needs no 401.
   Handler add_challenge(Handler handler);
 
   const std::function<std::string(std::string_view)> derive_token_;
-  // Guards the next two.
+  // Guards the next three.
   std::mutex tokens_mutex_;
   std::vector<std::string> tokens_;
+  std::vector<std::string> privileged_tokens_;
   SignatureVerifier verifier_;
   Reloader reloader_;
   http::Server server_;

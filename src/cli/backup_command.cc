@@ -90,6 +90,7 @@ class BackupCommand final : public Command {
   ExitCode run_command() override {
     check_backup_destination(file_);
     const DirectoryNodes nodes(options_.load_config(), options_.load_keys());
+    nodes.require_link_key();
     std::vector<NodeReport> reports = wait_for_majorities(nodes);
     std::vector<NodeReport> serving_reports;
     for (const size_t index : list_serving_nodes(reports, 0))
@@ -115,16 +116,9 @@ class BackupCommand final : public Command {
   }
 
  private:
-  static size_t get_quorum_size(const DirectoryNodes& nodes) {
-    return nodes.get_config().directory.replica_count / 2 + 1;
-  }
-
   static std::vector<NodeReport> wait_for_majorities(const DirectoryNodes& nodes) {
     const auto count_missing_shards = [&](const std::vector<NodeReport>& reports) {
-      uint32_t count = 0;
-      for (uint32_t index = 0; index < nodes.get_config().directory.shard_count; ++index)
-        count += list_serving_nodes(reports, index).size() < get_quorum_size(nodes) ? 1 : 0;
-      return count;
+      return nodes.list_unavailable_shards(reports).size();
     };
     std::vector<NodeReport> reports = nodes.wait_for_reports(
         [&](const auto& latest) { return count_missing_shards(latest) == 0; }, kRetryPeriod);
@@ -152,8 +146,8 @@ class BackupCommand final : public Command {
       const uint32_t index = missing_indexes[position];
       std::vector<size_t> node_indexes = list_serving_nodes(reports, index);
       // Each replica sends the values of some of the shards.
-      std::ranges::rotate(node_indexes, node_indexes.begin() + index % node_indexes.size());
-      node_indexes.resize(get_quorum_size(nodes));
+      std::swap(node_indexes.front(), node_indexes[index % node_indexes.size()]);
+      node_indexes.resize(nodes.get_quorum_size());
       ShardContent content = ShardReader(nodes, index, std::move(node_indexes)).read_shard();
       const std::lock_guard lock(mutex);
       backup.shards[index] = {directory::BackupSource::kMajority, std::move(content)};

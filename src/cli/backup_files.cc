@@ -58,6 +58,7 @@ std::string format_unix_time(int64_t time_ms) {
 }
 
 void check_backup_destination(const fs::path& path) {
+  if (path.empty()) throw CommandError(ExitCode::kInvalidInput, "the backup file's name is empty");
   if (!fs::exists(path) ||
       (fs::is_regular_file(path) &&
        (fs::is_empty(path) || read_backup_bytes(path, /*is_prefix_enough=*/true)

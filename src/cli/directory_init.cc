@@ -70,9 +70,7 @@ std::optional<std::string> initialize_directory(const DirectoryNodes& nodes, Dur
   if (const auto report = std::ranges::find_if(reports, has_data); report != reports.end())
     return nodes.get_name(report - reports.begin());
   nodes.require_disk_reports(reports);
-  admin::visit_concurrently(nodes.get_count(), [&](size_t index) {
-    nodes.send_request(index, admin::Method::kPost, "/v1/initialize");
-  });
+  admin::visit_concurrently(nodes.get_count(), [&](size_t index) { nodes.initialize_disk(index); });
   return std::nullopt;
 }
 

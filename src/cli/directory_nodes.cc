@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "cli/node_requests.h"
+#include "cluster/config_error.h"
 #include "cluster/key_roles.h"
 #include "cluster/reload.h"
 #include "io/clock.h"
@@ -17,6 +18,24 @@ constexpr Duration kPollInterval = 20ms;
 // Longer than a replica takes to give up on a majority, or a slow disk to sync a shard.
 constexpr std::chrono::milliseconds kRequestTimeout = 10s;
 
+std::string send_signed_request(const cluster::NodeSummary& node, const cluster::ClusterKeys& keys,
+                                admin::Method method, const std::string& path,
+                                const admin::QueryParameters& query, const std::string& body) {
+  admin::HttpResponse response;
+  try {
+    monitor::send_node_request(node, keys, [&](admin::AdminClient client) {
+      client.timeout = kRequestTimeout;
+      response = client.send_request(method, path, query, body);
+      admin::check_status(response);
+      return nlohmann::json();
+    });
+  } catch (const admin::HttpError& error) {
+    throw admin::HttpError(error.get_status(), fmt::format("{}: {}", node.name, error.what()),
+                           error.get_code());
+  }
+  return std::move(response.body);
+}
+
 }  // namespace
 
 DirectoryNodes::DirectoryNodes(cluster::ClusterConfig config, cluster::ClusterKeys keys)
@@ -25,26 +44,26 @@ DirectoryNodes::DirectoryNodes(cluster::ClusterConfig config, cluster::ClusterKe
       nodes_(list_nodes(config_)) {
   cluster::require_keys(files_.keys, cluster::KeyRole::kMonitor);
   nodes_.resize(get_count());
+  peer_keys_.admin = cluster::list_peer_tokens(files_.keys);
+}
+
+void DirectoryNodes::initialize_disk(size_t node_index) const {
+  send_signed_request(nodes_[node_index], files_.keys, admin::Method::kPost, "/v1/initialize", {},
+                      "");
+}
+
+void DirectoryNodes::require_link_key() const {
+  if (!peer_keys_.admin.empty()) return;
+  throw cluster::ConfigError(
+      "the keys file has no [[directory_link]] key, which a backup or restore needs; use the whole "
+      "keys.toml or a directory node's");
 }
 
 std::string DirectoryNodes::send_request(size_t node_index, admin::Method method,
                                          const std::string& path,
                                          const admin::QueryParameters& query,
                                          const std::string& body) const {
-  admin::HttpResponse response;
-  try {
-    monitor::send_node_request(nodes_[node_index], files_.keys, [&](admin::AdminClient client) {
-      client.timeout = kRequestTimeout;
-      response = client.send_request(method, path, query, body);
-      admin::check_status(response);
-      return nlohmann::json();
-    });
-  } catch (const admin::HttpError& error) {
-    throw admin::HttpError(error.get_status(),
-                           fmt::format("{}: {}", get_name(node_index), error.what()),
-                           error.get_code());
-  }
-  return std::move(response.body);
+  return send_signed_request(nodes_[node_index], peer_keys_, method, path, query, body);
 }
 
 directory::ShardSnapshot DirectoryNodes::fetch_shard(
@@ -89,6 +108,15 @@ std::vector<monitor::NodeReport> DirectoryNodes::wait_for_reports(
     }
     std::this_thread::sleep_for(kPollInterval);
   }
+}
+
+std::vector<uint32_t> DirectoryNodes::list_unavailable_shards(
+    const std::vector<monitor::NodeReport>& reports) const {
+  std::vector<uint32_t> indexes;
+  for (uint32_t index = 0; index < config_.directory.shard_count; ++index) {
+    if (list_serving_nodes(reports, index).size() < get_quorum_size()) indexes.push_back(index);
+  }
+  return indexes;
 }
 
 std::string DirectoryNodes::describe_failure(size_t node_index,

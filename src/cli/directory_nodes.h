@@ -25,8 +25,12 @@ class DirectoryNodes {
 
   const cluster::ClusterConfig& get_config() const { return config_; }
   size_t get_count() const { return config_.directories.size(); }
+  size_t get_quorum_size() const { return config_.directory.replica_count / 2 + 1; }
   const std::string& get_name(size_t node_index) const { return nodes_[node_index].name; }
 
+  void initialize_disk(size_t node_index) const;
+  // Throws ConfigError if the keys lack the one that send_request and fetch_shard sign with.
+  void require_link_key() const;
   // Returns the body of a 2xx response, or throws an HttpError that names the node.
   std::string send_request(size_t node_index, admin::Method method, const std::string& path,
                            const admin::QueryParameters& query = {},
@@ -40,6 +44,10 @@ class DirectoryNodes {
   std::vector<monitor::NodeReport> wait_for_reports(
       const std::function<bool(const std::vector<monitor::NodeReport>&)>& is_done,
       Duration timeout) const;
+  // Returns the shards that no majority reports as available. One replica's report can be a second
+  // older than the failure of its peers.
+  std::vector<uint32_t> list_unavailable_shards(
+      const std::vector<monitor::NodeReport>& reports) const;
   // Returns a clause that says why a node has no disk report.
   std::string describe_failure(size_t node_index, const monitor::NodeReport& report) const;
   // Throws a CommandError unless every node has reported the state of its disk.
@@ -48,6 +56,8 @@ class DirectoryNodes {
  private:
   cluster::ClusterConfig config_;
   monitor::LocalFiles files_;
+  // Its admin tokens are those that the directory_link keys give.
+  cluster::ClusterKeys peer_keys_;
   std::vector<cluster::NodeSummary> nodes_;
 };
 

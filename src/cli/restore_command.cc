@@ -32,14 +32,6 @@ std::set<uint32_t> list_stopped_shards(const Reports& reports) {
   return indexes;
 }
 
-std::vector<uint32_t> list_unavailable_shards(const DirectoryNodes& nodes, const Reports& reports) {
-  std::vector<uint32_t> indexes;
-  for (uint32_t index = 0; index < nodes.get_config().directory.shard_count; ++index) {
-    if (list_serving_nodes(reports, index).empty()) indexes.push_back(index);
-  }
-  return indexes;
-}
-
 // Whether a node that the cluster file no longer has is all that some node's shards wait for.
 bool awaits_only_removed_node(const cluster::ClusterConfig& config, const Reports& reports) {
   bool is_awaited = false;
@@ -65,7 +57,7 @@ std::optional<size_t> find_foreign_disk(const Reports& reports) {
 // removed node throughout `timeout`. A shard that only recovers would lose what its disks hold.
 Reports wait_for_stops(const DirectoryNodes& nodes, Duration timeout) {
   const auto count_undecided_shards = [&](const Reports& reports) {
-    return list_unavailable_shards(nodes, reports).size() - list_stopped_shards(reports).size();
+    return nodes.list_unavailable_shards(reports).size() - list_stopped_shards(reports).size();
   };
   Reports reports = nodes.wait_for_reports(
       [&](const Reports& latest) {
@@ -100,7 +92,7 @@ Reports wait_for_stops(const DirectoryNodes& nodes, Duration timeout) {
 
 Backup read_surviving_disks(const DirectoryNodes& nodes, const Reports& reports) {
   Backup backup = describe_directory(nodes.get_config(), reports);
-  const std::vector<uint32_t> indexes = list_unavailable_shards(nodes, reports);
+  const std::vector<uint32_t> indexes = nodes.list_unavailable_shards(reports);
   for (const uint32_t index : indexes) backup.shards[index] = {};
   const auto read_shard = [&](size_t position) {
     // A node that a step has moved the shard from may still hold it.
@@ -156,6 +148,7 @@ class RestoreCommand final : public Command {
  private:
   void restore_directory() {
     const DirectoryNodes nodes(options_.load_config(), options_.load_keys());
+    nodes.require_link_key();
     std::optional<Backup> file_backup;
     if (!file_option_->empty())
       check_cluster(file_backup.emplace(load_backup(file_)), nodes.get_config());
@@ -171,8 +164,10 @@ class RestoreCommand final : public Command {
                                ? disks.directory_id
                                : directory::derive_directory_id(source.directory_id, random);
     std::vector<directory::ShardInstallation> installations;
-    for (const auto& [index, shard] : disks.shards)
+    for (const auto& [index, shard] : disks.shards) {
+      options.min_issue_time_ms = shard.content.min_issue_time_ms;
       installations.push_back(prepare_installation(source, index, options, random));
+    }
     save_disks(disks);
     print_summary(source, install_and_wait(nodes, installations), installations.size());
   }
@@ -266,7 +261,7 @@ class RestoreCommand final : public Command {
     const Reports reports = nodes.wait_for_reports(
         [&](const Reports& latest) { return std::ranges::all_of(latest, is_ready); },
         1s * wait_seconds_);
-    if (const size_t count = list_unavailable_shards(nodes, reports).size(); count > 0) {
+    if (const size_t count = nodes.list_unavailable_shards(reports).size(); count > 0) {
       throw CommandError(ExitCode::kUnavailable,
                          fmt::format("{} shards have not started yet; if `listcast status` shows "
                                      "them as stopped, {}",

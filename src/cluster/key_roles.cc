@@ -78,9 +78,15 @@ std::string derive_peer_token(const SecretKey& directory_link_key) {
   return fmt::format("{}{:02x}", kSignOnlyTokenPrefix, fmt::join(key, ""));
 }
 
+std::vector<std::string> list_peer_tokens(const ClusterKeys& keys) {
+  std::vector<std::string> tokens;
+  std::ranges::transform(keys.directory_link, std::back_inserter(tokens), derive_peer_token);
+  return tokens;
+}
+
 std::vector<std::string> list_directory_tokens(const ClusterKeys& keys) {
   std::vector<std::string> tokens = keys.admin;
-  std::ranges::transform(keys.directory_link, std::back_inserter(tokens), derive_peer_token);
+  std::ranges::copy(list_peer_tokens(keys), std::back_inserter(tokens));
   return tokens;
 }
 

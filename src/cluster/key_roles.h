@@ -27,6 +27,7 @@ std::vector<std::string> list_gateway_keys(const ClusterKeys& keys);
 // Opens the directory nodes' API to a peer whose admin token they have retired. A holder of
 // `directory_link_key` can already read and change every call.
 std::string derive_peer_token(const SecretKey& directory_link_key);
+std::vector<std::string> list_peer_tokens(const ClusterKeys& keys);
 // Returns the admin tokens and the peer tokens.
 std::vector<std::string> list_directory_tokens(const ClusterKeys& keys);
 

@@ -51,6 +51,7 @@ ShardInstallation prepare_installation(const Backup& backup, uint32_t shard_inde
   const BackupShard& shard = get_usable_shard(backup, shard_index, options.keeps_members);
   ShardInstallation installation{shard_index, options.directory_id, random() | 1, shard.content};
   ShardContent& content = installation.content;
+  content.min_issue_time_ms = std::max(content.min_issue_time_ms, options.min_issue_time_ms);
   // Without an intact disk, any kick may be lost.
   const bool keeps_members = options.keeps_members && shard.source != BackupSource::kNoIntactDisk;
   if (!keeps_members) {

@@ -16,6 +16,8 @@ struct RestoreOptions {
   uint64_t counter = 0;
   uint64_t directory_id = 0;
   RevocationClock clock;
+  // That of the remaining disks, which a restore after the backup may have raised.
+  int64_t min_issue_time_ms = 0;
 };
 
 // Returns the id for a restore of `backup_id` onto blank disks. It differs, which fences the former

@@ -10,6 +10,7 @@
 #include "backend/bulk_read.pb.h"
 #include "backend/call_reader.h"
 #include "backend/json_format.h"
+#include "cluster/key_roles.h"
 #include "io/clock.h"
 #include "membership/roster_codec.h"
 #include "node/directory_disk_api.h"
@@ -390,14 +391,14 @@ std::string_view describe_peer_problem(const directory::PeerStatus& peer) {
 }
 
 std::unique_ptr<admin::AdminServer> start_directory_api(const SocketAddress& address,
-                                                        std::vector<std::string> tokens,
+                                                        const cluster::ClusterKeys& keys,
                                                         const DirectoryAccess& access) {
   using admin::Method;
   using Action = AdminRequest::Action;
   auto server = std::make_unique<admin::AdminServer>(admin::AdminServerOptions{
       .host = address.get_host(),
       .port = address.port,
-      .tokens = std::move(tokens),
+      .tokens = cluster::list_directory_tokens(keys),
       .thread_count = kThreadCount,
       .check_readiness = [access] { return check_readiness(access.get_status()); },
       .collect_metrics = [access](auto& writer) { write_metrics(access.get_status(), writer); }});
@@ -419,6 +420,7 @@ std::unique_ptr<admin::AdminServer> start_directory_api(const SocketAddress& add
     return run_admin_request(
         access, {Action::kKick, request.get_parameter("call"), request.get_parameter("identity")});
   });
+  server->set_privileged_tokens(cluster::list_peer_tokens(keys));
   add_disk_routes(*server, access);
   server->start();
   return server;

@@ -44,7 +44,7 @@ std::string_view describe_peer_problem(const directory::PeerStatus& peer);
 
 // Starts a directory node's HTTP API (docs/directory.md).
 std::unique_ptr<admin::AdminServer> start_directory_api(const SocketAddress& address,
-                                                        std::vector<std::string> tokens,
+                                                        const cluster::ClusterKeys& keys,
                                                         const DirectoryAccess& access);
 
 }  // namespace listcast::node

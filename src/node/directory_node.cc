@@ -115,15 +115,15 @@ class DirectoryNode {
         replica_->handle_client_datagram(now, source, datagram, queue_delay);
       });
     });
-    api_ = start_directory_api(get_own_node(config_).admin_address.get_listen_address(),
-                               cluster::list_directory_tokens(config_.keys),
-                               {[this] { return loop_.call([this] { return get_status(); }); },
-                                [this](const auto& visitor) {
-                                  return loop_.call([&] {
-                                    if (replica_) visitor(*replica_);
-                                    return replica_ != nullptr;
-                                  });
-                                }});
+    api_ =
+        start_directory_api(get_own_node(config_).admin_address.get_listen_address(), config_.keys,
+                            {[this] { return loop_.call([this] { return get_status(); }); },
+                             [this](const auto& visitor) {
+                               return loop_.call([&] {
+                                 if (replica_) visitor(*replica_);
+                                 return replica_ != nullptr;
+                               });
+                             }});
     spdlog::info("directory {} serves clients on {}", options.name,
                  client_socket_.get_local_address().to_string());
   }
@@ -358,6 +358,7 @@ class DirectoryNode {
         replica_->reload_config(io::read_clock(), config);
       }
       api_->set_tokens(cluster::list_directory_tokens(config.keys));
+      api_->set_privileged_tokens(cluster::list_peer_tokens(config.keys));
       if (cluster::compute_fingerprint(*config.cluster) != status_.cluster_fingerprint)
         edit_time_ = std::max<WallTime>(edit_time_ + 1ms, io::read_wall_clock());
       config_ = std::move(config);

@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import urllib.error
 
 import pytest
 
@@ -85,7 +86,7 @@ def test_backup_beside_a_dead_node_restores_a_total_loss(directory, context, tmp
     backup = tmp_path / "my backup"
     clients = join_calls(directory, context)
     kicked_token = directory.create_token(CALLS[0], "eve")
-    unused_token = directory.create_token(CALLS[0], "bob")
+    unused_tokens = [directory.create_token(call, "bob") for call in CALLS]
     directory.run_command("call", "kick", CALLS[0], "eve", exit_code=4)
     directory.stop_node(NODES[0], signal.SIGKILL)
     assert directory.run_json("directory", "backup", backup)["call_count"] == len(CALLS)
@@ -100,7 +101,7 @@ def test_backup_beside_a_dead_node_restores_a_total_loss(directory, context, tmp
     assert list_calls(directory) == set(CALLS)
     with pytest.raises(listcast.ListcastError, match="kick"):
         listcast.Client(context, kicked_token).join().wait()
-    listcast.Client(context, unused_token).join().wait()
+    listcast.Client(context, unused_tokens[0]).join().wait()
     clients[1].leave().wait()
     assert list_calls(directory) == set(CALLS) - {CALLS[1]}
 
@@ -108,8 +109,24 @@ def test_backup_beside_a_dead_node_restores_a_total_loss(directory, context, tmp
     assert len(directory.run_json("directory", "restore", backup)["restored_shards"]) == 16
     assert list_calls(directory) == set()
     with pytest.raises(listcast.ListcastError, match="restore"):
-        listcast.Client(context, unused_token).join().wait()
+        listcast.Client(context, unused_tokens[0]).join().wait()
     listcast.Client(context, directory.create_token(CALLS[0], "bob")).join().wait()
+
+    # The remaining disks know of that restore, and the backup does not.
+    replace_disks(directory, NODES[:2])
+    directory.run_command("directory", "restore", backup, "--keep-members", cwd=tmp_path)
+    for token in unused_tokens:
+        with pytest.raises(listcast.ListcastError, match="restore"):
+            listcast.Client(context, token).join().wait()
+
+
+def test_admin_token_alone_reads_no_register(directory, tmp_path):
+    with pytest.raises(urllib.error.HTTPError, match="401"):
+        directory.fetch_text(NODES[0], "/v1/shards/0/registers")
+    keys = tmp_path / "monitor.toml"
+    directory.run_command("keys", "export", "monitor", keys)
+    arguments = ["directory", "backup", tmp_path / "backup", "--keys", keys]
+    assert "[[directory_link]]" in directory.run_command(*arguments, exit_code=2).stderr
 
 
 def test_remaining_disks_restore_only_the_stopped_shards(directory, context, tmp_path):
