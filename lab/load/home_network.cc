@@ -58,9 +58,10 @@ HomeNetwork::Mapping* HomeNetwork::find_mapping(uint16_t local_port) {
 }
 
 uint16_t HomeNetwork::open_port() {
-  mappings_.erase(std::remove_if(mappings_.begin(), mappings_.end(),
-                                 [](const Mapping& mapping) { return mapping.descriptor < 0; }),
-                  mappings_.end());
+  mappings_.erase(
+      std::remove_if(mappings_.begin(), mappings_.end(),
+                     [](const Mapping& mapping) { return mapping.public_address.port == 0; }),
+      mappings_.end());
   add_mapping(++last_local_port_);
   return last_local_port_;
 }
@@ -88,7 +89,6 @@ void HomeNetwork::bind_address(Mapping& mapping) {
     if (&other == &mapping || other.public_address != public_address) continue;
     if (other.is_open) return bind_address(mapping);
     other.public_address = {};
-    other.descriptor = -1;
   }
   mapping.nat.remove_mapping();
   mapping.public_address = public_address;
@@ -157,7 +157,7 @@ void HomeNetwork::leave_uplink(const emulation::Packet& packet,
     return count_drop(uplink_, context_.now, packet.bytes.size());
   }
   const Mapping* mapping = find_mapping(packet.source.port);
-  if (mapping == nullptr || mapping->descriptor < 0) return;
+  if (mapping == nullptr || mapping->public_address.port == 0) return;
   Datagram& datagram = context_.thread.get_delay_line().add_datagram(
       *exit_time + *added_delay + get_site_delay(site_, remote.site), packet.bytes);
   datagram.stage = Datagram::Stage::kBeforeSocket;
