@@ -31,9 +31,11 @@ A register has its members' secrets. The first version served it to the admin to
 | `member.left` with an id derived from the member | Copies of one id would differ, and all ids would change. |
 | `member.lost` with both bounds (chosen) | One new type for receivers. |
 
-With `--keep-members`, a member's poll proves that it had not left. Storing that at every poll was a mistake: with 200,000 members on an overloaded machine, requests were still open 90 s after the phase.
-One write now confirms all watchers of a call, changes no version, and yields to other requests. A member that was removed after the backup, never learned of it and then reconnects does get a second `member.left`.
+With `--keep-members`, a member's poll proves that it had not left. One write confirms all watchers of a call, changes no version, and yields to other requests. A member that was removed after the backup, never learned of it and then reconnects does get a second `member.left`.
 
 A member whose grants go back repeats its refresh. Leaving the call if that fails was rejected, because a browser's former gateway would do so with an outdated token. An unusable token only withdraws grants instead.
+
+**Open.** With 200,000 connected members on an overloaded machine, requests were still open 2 minutes after `--keep-members`. My guess was the first version's write per poll, but the batched one did the same.
+Untested leads: each restored call has a new version, so every member is asked to reconnect at once; no commit is known, so each call needs a round; and the client threads were starved. A power loss on all nodes would be the control.
 
 [docs/directory.md](../docs/directory.md#performance) has the figures.
