@@ -47,6 +47,8 @@ class Session {
   // `bits_per_second`, and fills what records leave of it with padding. Sessions that share the
   // pacer and probe take turns. A zero `duration` ends a probe.
   void start_capacity_probe(TimePoint now, double bits_per_second, Duration duration);
+  // Sends one datagram of the largest size at once. It counts in the loss counters like any other.
+  void send_padding(TimePoint now);
 
   // The bytes of the records that wait, and how long the oldest one without priority has waited.
   size_t get_queue_size() const { return queue_.get_size(); }

@@ -91,6 +91,13 @@ void Session::start_capacity_probe(TimePoint now, double bits_per_second, Durati
   advance_timer(now);
 }
 
+void Session::send_padding(TimePoint now) {
+  if (!is_established()) return;
+  Packetizer& packetizer = begin_batch(now, peer_address_);
+  packetizer.add_padding(0);
+  finish_batch(now, packetizer, /*has_successor=*/false);
+}
+
 Pacer& Session::get_pacer() const {
   return pacer_ && (pacer_->is_limiting() || bypasses_shared_pacer_) ? *pacer_ : endpoint_->pacer_;
 }

@@ -33,8 +33,11 @@ constexpr link::EndpointOptions kEndpointOptions{
 // Exceeds the extra delay of a detour. Receivers wait for it only once it has begun to deliver.
 constexpr Duration kHoldDownDuration = 500ms;
 
-// The packet interval of one audio stream. All avoided links share it.
-constexpr Duration kLossProbeInterval = 20ms;
+// A probe has two datagrams, so this gives the packet rate of one audio stream. All probed links
+// share it.
+constexpr Duration kLossProbeInterval = 40ms;
+// Below what the probes alone cause beside a link's audio, if all large datagrams are lost.
+constexpr double kMinProbedLossRatio = 0.02;
 
 // 2 Mbit/s
 constexpr uint64_t kLightLinkSampleSize = 250'000 * telemetry::kSampleInterval / 1s;
@@ -239,14 +242,21 @@ void Neighbors::handle_closed(TimePoint now, link::Session& session) {
   reset_data_sessions(neighbor);
 }
 
-// Keepalives alone are too few to show whether an avoided link still loses datagrams. These probes
-// have no deadline, so a relay without media sends few.
+// Keepalives are too few and too small to show whether an avoided link still loses datagrams, and
+// so is the audio of a link whose video is shed after loss. These probes have no deadline, so a
+// relay without media sends few.
 void Neighbors::send_loss_probe(TimePoint now) {
   loss_probe_time_ = now + kLossProbeInterval;
   const std::vector<LinkState>& links = routes_.get_links();
   for (size_t count = 0; count < links.size(); ++count) {
     const LinkState& link = links[++loss_probe_index_ % links.size()];
-    if (link.is_lossy && link.is_responsive) return get_session(link.neighbor).send_feedback(now);
+    if (!link.is_responsive) continue;
+    link::Session& session = get_session(link.neighbor);
+    const bool is_losing_media = session.carries_media(now) &&
+                                 session.get_health(now).outbound_loss_ratio > kMinProbedLossRatio;
+    if (!link.is_lossy && !is_losing_media) continue;
+    session.send_padding(now);
+    return session.send_feedback(now);
   }
   loss_probe_time_ = now + telemetry::kSampleInterval;
 }

@@ -207,12 +207,7 @@ void Attribution::sample_neighbor(TimePoint now, RelayId relay, const LinkSample
       increment.queue_drop_count;
   neighbor.inbound_total += increment.inbound;
   neighbor.is_responsive = is_responsive;
-  // The traffic of a link that sheds more than it loses would congest the detour, and return.
-  const LossWindow& outbound = neighbor.meter.get_outbound().raw;
-  if (neighbor.avoidance.is_avoided() ||
-      neighbor.shedding.get_sum(now).lost <= outbound.get_sum(now).lost) {
-    neighbor.avoidance.update_state(now, outbound);
-  }
+  neighbor.avoidance.update_state(now, neighbor.meter.get_outbound().raw, neighbor.shedding);
   if (is_responsive) {
     delay_meter_.add_link_delay(neighbor.rtt_baseline.add_sample(
         std::min(sample.statistics.smoothed_rtt, sample.statistics.latest_rtt)));

@@ -16,22 +16,37 @@ constexpr Duration kMaxHoldTime = 16min;
 // Loss this long after a release is a new fault, not a relapse.
 constexpr Duration kRelapsePeriod = 5min;
 
+// Whether each of the last complete seconds of kSevereLossDuration has loss.
+bool is_continuously_lossy(TimePoint now, const LossWindow& outbound) {
+  for (Duration age = 1s; age <= kSevereLossDuration; age += 1s) {
+    if (!is_significant(outbound.get_bucket(now - age), kModerateLossRatio)) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
-bool LinkAvoidance::is_persistently_lossy(TimePoint now, const LossWindow& outbound) {
-  if (!is_significant(outbound.get_sum(now), kModerateLossRatio)) {
+bool LinkAvoidance::is_persistently_lossy(TimePoint now, const LossWindow& outbound,
+                                          const LossWindow& shedding) {
+  const LossCount sum = outbound.get_sum(now);
+  if (!is_significant(sum, kModerateLossRatio)) {
     lossy_since_.reset();
     return false;
   }
   if (!lossy_since_) lossy_since_ = now;
+  // The traffic of a congested link would congest the detour, and return. Such a link stops losing
+  // datagrams once the excess is shed. One that drops all large datagrams loses at any rate.
+  if (!is_avoided_ && shedding.get_sum(now).lost > sum.lost)
+    return is_continuously_lossy(now, outbound);
   const double recent_ratio = outbound.get_sum(now, kRecentSeconds).get_ratio();
   const Duration duration = now - *lossy_since_;
   return (recent_ratio >= kModerateLossRatio && duration >= kModerateLossDuration) ||
          (recent_ratio >= kSevereLossRatio && duration >= kSevereLossDuration);
 }
 
-void LinkAvoidance::update_state(TimePoint now, const LossWindow& outbound) {
-  if (is_persistently_lossy(now, outbound)) {
+void LinkAvoidance::update_state(TimePoint now, const LossWindow& outbound,
+                                 const LossWindow& shedding) {
+  if (is_persistently_lossy(now, outbound, shedding)) {
     if (!is_avoided_) {
       const bool is_relapse = now - release_time_ < kRelapsePeriod;
       hold_time_ =

@@ -10,12 +10,13 @@ namespace listcast::telemetry {
 // that it has recovered, so it is retried after a hold time that doubles with each relapse.
 class LinkAvoidance {
  public:
-  // `outbound` is the loss that the neighbor reports.
-  void update_state(TimePoint now, const LossWindow& outbound);
+  // `outbound` is the loss that the neighbor reports, and `shedding` what this relay has dropped to
+  // stay within the link's estimated capacity.
+  void update_state(TimePoint now, const LossWindow& outbound, const LossWindow& shedding);
   bool is_avoided() const { return is_avoided_; }
 
  private:
-  bool is_persistently_lossy(TimePoint now, const LossWindow& outbound);
+  bool is_persistently_lossy(TimePoint now, const LossWindow& outbound, const LossWindow& shedding);
 
   bool is_avoided_ = false;
   std::optional<TimePoint> lossy_since_;

@@ -56,6 +56,15 @@ class LossWindow {
     return sum;
   }
 
+  // Returns the counts of the second that contains `time`, or zeros outside the window.
+  LossCount get_bucket(TimePoint time) const {
+    const int64_t second = get_second(time);
+    if (second < 0 || second > newest_second_ || second <= newest_second_ - kWindowSeconds)
+      return {};
+    const Bucket& bucket = buckets_[second % kWindowSeconds];
+    return {bucket.sent, bucket.lost};
+  }
+
  private:
   struct Bucket {
     uint32_t sent = 0;

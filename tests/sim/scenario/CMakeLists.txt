@@ -24,6 +24,8 @@ listcast_add_scenario_test(shared-link-faults EXCLUDE P5 "C5 offered")
 listcast_add_scenario_test(stability/link-stall EXCLUDE P5 "P8 99.9%")
 listcast_add_scenario_test(relays/failure-series --call-count 4)
 listcast_add_scenario_test(relays/slow-relay --call-count 4)
+# A lossy link is no failed relay, so the file has its own limit for the gap.
+listcast_add_scenario_test(relays/large-datagrams EXCLUDE P5)
 # A history does not record the CPU cap of --relay-speed as a fault.
 listcast_add_scenario_test(relays/hot-relay --call-count 40 --relay-speed 0.2 EXCLUDE P7 "P8 99.9%")
 listcast_add_scenario_test(relays/full-site --call-count 32 --relay-speed 0.2 EXCLUDE P7 "P8 99.9%")
