@@ -228,3 +228,28 @@ def test_interrupted_restore_can_be_repeated(directory, context, tmp_path, victi
     directory.wait_until_ready(*NODES)
     assert list_calls(directory) == set(CALLS)
     clients[0].leave().wait()
+
+
+def test_restore_ends_the_wait_for_a_lost_removed_node(make_cluster, tmp_path):
+    cluster = make_cluster(site_count=4, relays_per_site=1, replica_count=4)
+    removed, lagging, lost, intact = NODES[:4]
+    start_nodes(cluster, NODES[:4])
+    cluster.wait_until_ready(*NODES[:4])
+    with listcast.Context(cluster.cluster_file) as context:
+        clients = join_calls(cluster, context)
+        cluster.run_command("directory", "backup", tmp_path / "backup")
+        for name in (lagging, lost, removed):
+            cluster.stop_node(name, signal.SIGKILL)
+        shutil.rmtree(cluster.get_data_directory(lost))
+        cluster.run_command("cluster", "remove-directory", removed)
+        cluster.run_command("reload", intact)
+        start_nodes(cluster, [lagging, lost])
+        wait_until(lambda: "removed and stopped" in cluster.run_command(
+            "status", exit_code=None).stdout)
+        # The command waits all of --wait for the removed node, so it is short.
+        result = cluster.run_command("directory", "restore", "backup", "--keep-members", "--wait=3",
+                                     cwd=tmp_path, exit_code=None)
+        assert result.returncode == 0 or "not started yet" in result.stderr, result.stderr
+        cluster.wait_until_ready(*NODES[1:4])
+        assert list_calls(cluster) == set(CALLS)
+        clients[0].leave().wait()
