@@ -71,7 +71,7 @@ admin::AdminClient LocalCluster::create_admin_client(const SocketAddress& addres
 
 std::optional<std::string> LocalCluster::find_unready_node() {
   for (const NodeLayout& node : std::span(layout_.nodes).subspan(ready_count_)) {
-    if (node.role == NodeRole::kDirectory && layout_.is_local(node))
+    if (node.role == NodeRole::kDirectory)
       advance_directory_start(create_admin_client(node.admin_address));
   }
   for (; ready_count_ < layout_.nodes.size(); ++ready_count_) {

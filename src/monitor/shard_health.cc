@@ -98,9 +98,10 @@ std::optional<ShardBlocker> diagnose_node(const cluster::ClusterConfig& config,
 
 // `start_times_ms` has the start of each disk's timeline, by node name.
 std::string describe_history(const std::string& node_name, const json& start_times_ms) {
-  const int64_t time_ms = start_times_ms.at(node_name);
   const auto [earliest, latest] = std::minmax_element(start_times_ms.begin(), start_times_ms.end());
-  if (*earliest == *latest) return "its disk has another history than a peer's";
+  if (!start_times_ms.contains(node_name) || *earliest == *latest)
+    return "its disk has another history than a peer's";
+  const int64_t time_ms = start_times_ms.at(node_name);
   const bool is_latest = *latest == time_ms;
   return fmt::format("its disk's history began {}, {} than that of {}",
                      time_ms == 0 ? "before the upgrade"
@@ -116,7 +117,8 @@ ShardBlocker describe_stop(const std::string& node_name, const json& shard) {
             "`listcast directory restore FILE` instead."};
   }
   if (reason == "timelines_differ") {
-    return {node_name, 0, describe_history(node_name, shard.at("timeline_start_times_ms")),
+    return {node_name, 0,
+            describe_history(node_name, shard.value("timeline_start_times_ms", json::object())),
             "Stop each node that got an old copy of its files (normally the earlier history, even "
             "if most disks have it), move its data directory aside, and start it again. If you "
             "cannot tell, run `listcast directory restore`."};

@@ -58,7 +58,7 @@ TEST_F(ShardHealthTest, OneReplicaSufficesToShowThatAShardIsAvailable) {
 TEST_F(ShardHealthTest, NamesTheDisksThatStopAShardAndTheCommandToRun) {
   for (const auto& [reason, action] : {std::pair("uninitialized", "`listcast directory init`"),
                                        {"too_few_intact_disks", "`listcast directory restore`"},
-                                       {"timelines_differ", "an empty data directory"}}) {
+                                       {"timelines_differ", "move its data directory aside"}}) {
     for (const size_t node : {0, 1}) {
       reports[node].status["stopped_shards"] = {
           {{"index", 7}, {"reason", reason}, {"nodes", {"a-directory-1", "a-directory-2"}}},
