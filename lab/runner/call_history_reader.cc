@@ -45,7 +45,8 @@ void record_call_histories(const Scenario& scenario, const Workload& workload,
     events.record_event(history::HistoryRead{call.index});
     for (const json& event : json::parse(*body).value("events", json::array())) {
       // Such a row names no hop whose drops could be checked.
-      if (event.at("hop").at("type") == telemetry::kUnknownHopType) continue;
+      const json& type = event.at("hop").at("type");
+      if (type == telemetry::kUnknownHopType || type == "directory") continue;
       events.record_event(parse_row(call.index, event, addresses));
     }
   }

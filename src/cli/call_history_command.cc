@@ -9,6 +9,8 @@
 #include "cli/event_text.h"
 #include "cli/monitor_requests.h"
 #include "monitor/history_merge.h"
+#include "monitor/recording_periods.h"
+#include "monitor/wall_clock.h"
 
 namespace listcast::cli {
 namespace {
@@ -67,7 +69,7 @@ std::string format_period(const Period& period) {
   return format_bound(" from", period.since) + format_bound(" until", period.until);
 }
 
-json merge_responses(const std::vector<MonitorResponse>& responses) {
+std::vector<json> list_pages(const std::vector<MonitorResponse>& responses) {
   std::vector<json> pages;
   pages.reserve(responses.size());
   for (const auto& [body, received_at] : responses) {
@@ -76,9 +78,42 @@ json merge_responses(const std::vector<MonitorResponse>& responses) {
         body.value("time", received_at) - received_at;
     pages.back().erase("time");
   }
-  json result = monitor::merge_history_pages(std::move(pages));
-  for (json& event : result.at("events")) event.erase("active");
-  return result;
+  return pages;
+}
+
+absl::Time to_time(double unix_seconds) {
+  return absl::UnixEpoch() + absl::Seconds(unix_seconds);
+}
+
+double to_unix_seconds(absl::Time time) {
+  return absl::ToDoubleSeconds(time - absl::UnixEpoch());
+}
+
+std::string format_gaps(const json& gaps) {
+  std::string text;
+  for (const json& gap : gaps) {
+    text +=
+        fmt::format("Unknown: no monitor that answered was recording{}\n",
+                    format_period({to_time(gap.at("started_at")), to_time(gap.at("ended_at"))}));
+  }
+  return text;
+}
+
+// Says so if the first of `recording_periods` began within or after `period`.
+std::string format_recording_start(const std::vector<monitor::Period>& recording_periods,
+                                   const Period& period) {
+  if (recording_periods.empty()) return {};
+  const double started_at = std::ranges::min(recording_periods, {}, &monitor::Period::start).start;
+  // The start of an earlier release's recording is unknown, and stored as 0.
+  if (started_at < to_seconds(24h) || to_time(started_at) < period.since) return {};
+  return fmt::format("The monitors have been recording only{}\n",
+                     format_period({to_time(started_at)}));
+}
+
+void check_name_error(const json& response, const std::string& failures) {
+  if (!response.contains(monitor::kNameErrorField)) return;
+  const json& error = response[monitor::kNameErrorField];
+  throw_name_error(admin::HttpError(error.at("status"), error.at("error")), failures);
 }
 
 class CallHistoryCommand final : public Command {
@@ -102,18 +137,31 @@ class CallHistoryCommand final : public Command {
                                           {"since", format_unix_seconds(period.since)},
                                           {"until", format_unix_seconds(period.until)},
                                           {"merge", "1"},
+                                          {"periods", "1"},
                                           {"limit", std::to_string(kMaxEventCount)}};
     const cluster::ClusterConfig config = options_.load_config();
     const auto [responses, failures] = query_monitors(
         options_, config, monitor_name_, "/v1/history", query, [](const json&) { return false; },
         kAnswerTimeout);
-    json response = merge_responses(responses);
+    std::vector<json> pages = list_pages(responses);
+    const std::vector<monitor::Period> recording_periods = monitor::list_recording_periods(pages);
+    const json gaps = monitor::list_recording_gaps(
+        recording_periods, monitor::read_unix_seconds(),
+        {to_unix_seconds(period.since), to_unix_seconds(period.until)});
+    json response = monitor::merge_history_pages(std::move(pages));
+    // The name may be among what is missing.
+    if (gaps.empty()) check_name_error(response, failures);
+    response.erase(monitor::kNameErrorField);
+    if (!gaps.empty()) response["gaps"] = gaps;
     auto& events = response.at("events").get_ref<json::array_t&>();
+    for (json& event : events) event.erase("active");
     std::ranges::stable_sort(events, {},
                              [](const json& event) { return event.value("started_at", 0.0); });
 
     const std::string failure_text = "not every monitor answered" + failures;
     if (!failures.empty() && events.empty()) response.emplace("incomplete_reason", failure_text);
+    if (!gaps.empty() && events.empty())
+      response.emplace("incomplete_reason", monitor::kRecordingGapReason);
     const std::string incomplete_reason = response.value("incomplete_reason", "");
     std::string text = config.relay.telemetry ? "" : kNoTelemetryText;
     if (!events.empty()) {
@@ -121,8 +169,10 @@ class CallHistoryCommand final : public Command {
       if (!failures.empty()) text += "There may be further rows: " + failure_text + "\n";
     } else if (text.empty() && incomplete_reason.empty()) {
       text = fmt::format("No loss or failover is recorded for call {:?}{}\n", call_name_,
-                         format_period(period));
+                         format_period(period)) +
+             format_recording_start(recording_periods, period);
     }
+    text += format_gaps(gaps);
     if (response.contains("next_cursor"))
       text += "Earlier events are omitted; use --until or --at\n";
     options_.print_result(response, text);

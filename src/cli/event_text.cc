@@ -33,15 +33,20 @@ std::string describe_calls(const json& calls) {
   return fmt::format("{}", fmt::join(names, ", "));
 }
 
+std::string describe_failover(const json& event) {
+  if (event.at("packet_count") == 0) return "a sender moved to " + get_text(event, "backup_relay");
+  return fmt::format("{} packets {}", event.at("packet_count").dump(),
+                     event["backup_relay"].is_null()
+                         ? "had no route"
+                         : "went to " + get_text(event, "backup_relay"));
+}
+
 std::string describe_evidence(const json& event) {
-  if (event.contains("backup_relay")) {
-    if (event.at("packet_count") == 0)
-      return "a sender moved to " + get_text(event, "backup_relay");
-    return fmt::format("{} packets {}", event.at("packet_count").dump(),
-                       event["backup_relay"].is_null()
-                           ? "had no route"
-                           : "went to " + get_text(event, "backup_relay"));
+  if (event.contains("shards")) {
+    return fmt::format("{} shards had no majority; {}", event["shards"].size(),
+                       get_text(event, "cause"));
   }
+  if (event.contains("backup_relay")) return describe_failover(event);
   if (event.contains("delay_ms")) return "delays of up to " + event["delay_ms"].dump() + " ms";
   if (!event.contains("evidence")) return "no answer";
   const json& evidence = event["evidence"];
@@ -83,7 +88,7 @@ std::string describe_evidence(const json& event) {
 
 std::string describe_hop(const json& hop) {
   const std::string type = hop.at("type");
-  if (type == "unknown") return type;
+  if (type == "unknown" || type == "directory") return type;
   if (hop.contains("from")) {
     return fmt::format("link {} -> {}", get_text(hop, "from"), get_text(hop, "to"));
   }
@@ -106,7 +111,9 @@ std::string format_event_table(const json& events) {
          event.at("kind"), describe_hop(event.at("hop")),
          event.contains("loss_percent") ? fmt::format("{:.1f}%", event.value("loss_percent", 0.0))
                                         : "-",
-         describe_evidence(event), describe_calls(event.at("calls"))});
+         describe_evidence(event) +
+             (event.contains("failure") ? ", failure " + get_text(event, "failure") : ""),
+         describe_calls(event.at("calls"))});
   }
   return format_table(rows);
 }

@@ -5,6 +5,12 @@
 
 namespace listcast::cli {
 
+void throw_name_error(const admin::HttpError& error, const std::string& failures) {
+  if (failures.empty()) throw admin::HttpError(error);
+  throw CommandError(ExitCode::kUnavailable,
+                     std::string(error.what()) + ", but not every monitor answered" + failures);
+}
+
 MonitorResponses query_monitors(const CommonOptions& options, const cluster::ClusterConfig& config,
                                 const std::string& monitor_name, const std::string& path,
                                 const admin::QueryParameters& query,
@@ -38,11 +44,7 @@ MonitorResponses query_monitors(const CommonOptions& options, const cluster::Clu
     }
   }
   if (!responses.empty()) return {std::move(responses), failures};
-  if (not_found_error) {
-    if (failures.empty()) throw admin::HttpError(*not_found_error);
-    throw CommandError(ExitCode::kUnavailable, std::string(not_found_error->what()) +
-                                                   ", but not every monitor answered" + failures);
-  }
+  if (not_found_error) throw_name_error(*not_found_error, failures);
   if (refusal_error) throw admin::HttpError(*refusal_error);
   throw CommandError(ExitCode::kUnavailable, monitors.empty() ? "the cluster file lists no monitor"
                                                               : "no monitor answered" + failures);

@@ -28,4 +28,7 @@ MonitorResponses query_monitors(const CommonOptions& options, const cluster::Clu
                                 const std::function<bool(const nlohmann::json&)>& is_sufficient,
                                 std::optional<std::chrono::milliseconds> answer_timeout = {});
 
+// Throws a monitor's `error` about an unknown name, which one of the `failures` may know.
+[[noreturn]] void throw_name_error(const admin::HttpError& error, const std::string& failures);
+
 }  // namespace listcast::cli

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <CLI/App.hpp>
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "cli/check_name.h"
@@ -13,6 +14,48 @@ namespace listcast::cli {
 namespace {
 
 using nlohmann::json;
+
+const json& get_member(const json& members, const std::string& identity) {
+  return *std::ranges::find_if(
+      members, [&](const json& member) { return member.at("identity") == identity; });
+}
+
+std::string describe_member_state(const json& member) {
+  static const std::map<std::string, std::string> kTexts = {
+      {"sending", "sends media"},
+      {"silent", "is silent: it is connected, and sends no media"},
+      {"unreachable", "is unreachable: it does not answer its relays or its gateway"},
+      {"unknown", "is in an unknown state"}};
+  return fmt::format("{:?} {}\n", member.at("identity").get<std::string>(),
+                     kTexts.at(member.at("state")));
+}
+
+// For a stream without a flow.
+std::string describe_receiver_state(const std::string& state) {
+  static const std::map<std::string, std::string> kTexts = {
+      {"unreachable", "the receiver is unreachable"},
+      {"withheld", "withheld, because the receiver declines it or a link lacks the capacity"},
+      {"not_sent", "not sent to the receiver, which gets another layer or does not subscribe"},
+      {"no_path", "sent, but no relay of the receiver that answers gets it"},
+      {"unknown", "its path is unknown"}};
+  return kTexts.at(state);
+}
+
+std::string describe_stream(const json& stream) {
+  const std::string kind = stream.at("kind");
+  if (stream.at("track").is_null()) return "Video";
+  return fmt::format("Track {}{}", stream["track"].dump(),
+                     kind == "unknown" ? "" : " (" + kind + ")");
+}
+
+std::string describe_outcome(const json& flow) {
+  const json& hops = flow.at("hops");
+  if (!hops.back().value("responsive", true)) return "the receiver is unreachable";
+  if (!flow.at("responsive")) return "a hop does not answer";
+  return fmt::format("{:.2f}% loss on the path's links, {:.2f}% of this track {}",
+                     flow.value("loss_percent", 0.0), flow.value("residual_loss_percent", 0.0),
+                     flow.contains("receiver_count") ? "missed by the receiver" : "after repair");
+}
 
 std::string format_flow(const json& flow) {
   std::vector<TableRow> rows = {{"#", "HOP", "SENT", "RECEIVED", "LOSS", "AFTER REPAIR", "DELAY"}};
@@ -30,13 +73,24 @@ std::string format_flow(const json& flow) {
              : "-",
          hop.contains("delay_ms") ? fmt::format("{:.1f} ms", hop.value("delay_ms", 0.0)) : "-"});
   }
-  const std::string outcome =
-      flow.at("responsive")
-          ? fmt::format("{:.2f}% loss on the path, {:.2f}% after repair",
-                        flow.value("loss_percent", 0.0), flow.value("residual_loss_percent", 0.0))
-          : "the receiver is unreachable";
-  return fmt::format("Track {}: {}, probed {:.1f} s ago\n{}\n", flow.at("track").dump(), outcome,
+  return fmt::format("{}, probed {:.1f} s ago\n{}", describe_outcome(flow),
                      flow.value("age_s", 0.0), format_table(rows));
+}
+
+// `trace` has only the streams and flows of one sender, and the flows of only `receiver`.
+std::string format_streams(const json& trace, const std::string& receiver) {
+  std::string text;
+  for (const json& stream : trace.at("streams")) {
+    const json& flows = trace.at("flows");
+    const auto flow = std::ranges::find(flows, stream.at("track"),
+                                        [](const json& row) { return row.at("track"); });
+    text += fmt::format(
+        "{}: {}\n", describe_stream(stream),
+        flow != flows.end()
+            ? format_flow(*flow)
+            : describe_receiver_state(get_member(stream.at("receivers"), receiver).at("state")));
+  }
+  return text;
 }
 
 class TraceCommand final : public Command {
@@ -51,19 +105,26 @@ class TraceCommand final : public Command {
   ExitCode run_command() override {
     check_name("call", call_name_);
     json trace = monitor::trace_call({options_.load_config(), options_.load_admin_token()},
-                                     call_name_, {.receiver = receiver_});
+                                     call_name_, {.sender = sender_, .receiver = receiver_});
     check_member(trace, sender_);
     check_member(trace, receiver_);
     std::erase_if(trace["flows"].get_ref<json::array_t&>(), [&](const json& flow) {
       return flow.at("sender_identity") != sender_ || flow.at("receiver_identity") != receiver_;
     });
+    std::erase_if(trace["streams"].get_ref<json::array_t&>(), [&](const json& stream) {
+      return stream.at("sender_identity") != sender_ || sender_ == receiver_;
+    });
 
-    std::string text;
-    for (const json& flow : trace["flows"]) text += format_flow(flow);
-    const bool has_flows = !text.empty();
+    std::string text = format_streams(trace, receiver_);
+    for (const std::string& identity : {sender_, receiver_}) {
+      text += describe_member_state(get_member(trace["members"], identity));
+    }
+    const bool has_flows = !trace["flows"].empty();
     const bool is_complete = trace["has_telemetry"] && trace["relay_errors"].empty();
     if (has_flows) {
-      text += "Counts cover the last 12 s. Links count the datagrams of all streams.\n";
+      text +=
+          "Counts cover the last 12 s. A link's counts are of all its streams, and a relay's of "
+          "this track.\n";
     } else if (!trace["has_telemetry"]) {
       text += kNoTelemetryText;
     } else if (is_complete) {

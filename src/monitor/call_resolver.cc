@@ -55,9 +55,7 @@ void CallResolver::request_event_calls(TimePoint now, const json& events) {
       Entry& entry = entries_[call_id];
       entry.request_time = now;
       entry.is_requested = true;
-      if (!entry.event_period) entry.lookup_time = {};
-      extend_gap(entry.event_period,
-                 {event.value("started_at", 0.0), event.value("last_seen_at", 0.0)});
+      if (!std::exchange(entry.has_events, true)) entry.lookup_time = {};
       for (const uint32_t member : list_members(event)) {
         if (entry.event_members.size() >= kMaxMembersPerCall) entry.event_members.clear();
         const bool is_known = entry.names && entry.names->identities.contains(member);
@@ -81,27 +79,10 @@ void CallResolver::request_calls(TimePoint now, const std::vector<CallId>& calls
   }
 }
 
-void CallResolver::Entry::add_unnamed_period(std::optional<HistoryGap>& gap) const {
-  if (names || !has_failed_lookup || !event_period) return;
-  extend_gap(gap, {event_period->started_at, event_period->ended_at, kUnnamedCallReason});
-}
-
-std::optional<HistoryGap> CallResolver::find_unnamed_period() const {
+void CallResolver::remove_idle_calls(TimePoint now) {
   const std::lock_guard lock(mutex_);
-  std::optional<HistoryGap> gap;
-  for (const auto& [call_id, entry] : entries_) entry.add_unnamed_period(gap);
-  return gap;
-}
-
-std::optional<HistoryGap> CallResolver::remove_idle_calls(TimePoint now) {
-  const std::lock_guard lock(mutex_);
-  std::optional<HistoryGap> gap;
-  std::erase_if(entries_, [&](const auto& entry) {
-    const bool is_idle = now - entry.second.request_time > kEntryTimeout;
-    if (is_idle) entry.second.add_unnamed_period(gap);
-    return is_idle;
-  });
-  return gap;
+  std::erase_if(entries_,
+                [&](const auto& entry) { return now - entry.second.request_time > kEntryTimeout; });
 }
 
 std::vector<std::string> CallResolver::select_batch(TimePoint now) {
@@ -136,10 +117,11 @@ void CallResolver::add_former_event_members(json& call) {
   call.erase("former_members");
 }
 
-void CallResolver::resolve_batch(TimePoint now, const ClusterAccess& access,
-                                 const std::function<void(const json&)>& handle_calls) {
-  const std::vector<std::string> call_ids = select_batch(now);
-  if (call_ids.empty()) return;
+std::vector<std::string> CallResolver::resolve_batch(
+    TimePoint now, const ClusterAccess& access,
+    const std::function<void(const json&)>& handle_calls) {
+  std::vector<std::string> call_ids = select_batch(now);
+  if (call_ids.empty()) return {};
   const admin::QueryParameters query = {{"ids", fmt::format("{}", fmt::join(call_ids, ","))}};
   std::vector<std::future<json>> responses;
   responses.reserve(access.config.directories.size());
@@ -170,11 +152,13 @@ void CallResolver::resolve_batch(TimePoint now, const ClusterAccess& access,
     }
   }
   // Every majority of a shard has a replica that knows the call.
-  if (failure_count <=
-      std::min<size_t>(access.config.directory.replica_count, responses.size()) / 2)
-    return;
+  if (failure_count > std::min<size_t>(access.config.directory.replica_count, responses.size()) / 2)
+    return {};
   const std::lock_guard lock(mutex_);
-  for (const std::string& call_id : call_ids) entries_[call_id].has_failed_lookup = true;
+  std::erase_if(call_ids, [&](const std::string& call_id) {
+    return !entries_[call_id].has_events || entries_[call_id].names;
+  });
+  return call_ids;
 }
 
 const CallNames* CallResolver::find_names(const std::string& call_id) const {

@@ -1,12 +1,13 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <mutex>
 #include <set>
 
 #include "base/ids.h"
+#include "base/time.h"
 #include "monitor/cluster_access.h"
-#include "monitor/history.h"
 #include "monitor/member_names.h"
 
 namespace listcast::monitor {
@@ -21,13 +22,13 @@ class CallResolver {
   // The calls of events come first, and are looked up again for their later members.
   void request_event_calls(TimePoint now, const nlohmann::json& events);
   void request_calls(TimePoint now, const std::vector<CallId>& calls);
-  // Sends at most one request to each directory node, and passes each answer's calls on.
-  void resolve_batch(TimePoint now, const ClusterAccess& access,
-                     const std::function<void(const nlohmann::json& calls)>& handle_calls);
-  // Returns the period of the events whose calls have no name since a lookup has failed.
-  std::optional<HistoryGap> find_unnamed_period() const;
-  // Forgets the calls that nothing has requested for long, and returns that period for them.
-  std::optional<HistoryGap> remove_idle_calls(TimePoint now);
+  // Sends at most one request to each directory node, and passes each answer's calls on. Returns
+  // the ids of the events' calls that a majority of the directory does not know.
+  std::vector<std::string> resolve_batch(
+      TimePoint now, const ClusterAccess& access,
+      const std::function<void(const nlohmann::json& calls)>& handle_calls);
+  // Forgets the calls that nothing has requested for long.
+  void remove_idle_calls(TimePoint now);
   // Adds the known call names and member identities to an array of events.
   void add_names(nlohmann::json& events) const;
   // Erases the `unreachable` verdicts on the home links of members that have left.
@@ -35,16 +36,12 @@ class CallResolver {
 
  private:
   struct Entry {
-    void add_unnamed_period(std::optional<HistoryGap>& gap) const;
-
     TimePoint request_time;
     // The earliest time of the next lookup. A first event resets it, and so comes first. So does
     // a member that no earlier event has named, and each silence of a member, which may have left.
     TimePoint lookup_time;
     bool is_requested = false;
-    bool has_failed_lookup = false;
-    // Covers its events.
-    std::optional<HistoryGap> event_period;
+    bool has_events = false;
     // Each with the start of its silence in Unix seconds, or 0.
     std::set<std::pair<uint32_t, int64_t>> event_members;
     std::optional<CallNames> names;

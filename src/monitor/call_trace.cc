@@ -10,6 +10,7 @@
 #include "monitor/browser_index.h"
 #include "monitor/call_lookup.h"
 #include "monitor/member_names.h"
+#include "monitor/trace_states.h"
 #include "telemetry/api_format.h"
 #include "telemetry/published_verdict.h"
 
@@ -21,9 +22,6 @@ using nlohmann::json;
 bool is_responsive(const json& hop) {
   return hop.value("responsive", true);
 }
-
-// Spans the interval between two audio probes.
-constexpr double kMaxCurrentAgeSeconds = 2.5;
 
 std::future<json> request_traces(const admin::AdminClient& client, const json& roster) {
   const admin::QueryParameters query = {{"call_id", roster.at("call_id")}};
@@ -48,7 +46,13 @@ class FlowReader {
     }
     for (auto& [relay, response] : responses) {
       try {
-        add_flows(response.get().at("flows"));
+        const json body = response.get();
+        add_flows(body.at("flows"));
+        // A relay of release 0.5.0 lists only flows.
+        if (!body.contains("attachments")) continue;
+        observed_relays_.insert(relay->id);
+        std::ranges::copy(body["attachments"], std::back_inserter(observations_.attachments));
+        std::ranges::copy(body.at("streams"), std::back_inserter(observations_.streams));
       } catch (const admin::HttpError& error) {
         errors_[relay->name] = error.what();
       }
@@ -64,6 +68,21 @@ class FlowReader {
     });
   }
 
+  bool is_heard(uint32_t member) const { return is_member_heard(observations_, member); }
+
+  CallObservations list_observations() const {
+    CallObservations observations = observations_;
+    for (const json& member : roster_.at("members")) {
+      const auto is_observed = [&](uint16_t relay) {
+        return observed_relays_.contains(RelayId{relay});
+      };
+      if (!std::ranges::all_of(member.at("relays").get<std::vector<uint16_t>>(), is_observed)) {
+        observations.unobserved_members.insert(member.at("id").get<uint32_t>());
+      }
+    }
+    return observations;
+  }
+
   json list_flows() const {
     json flows = json::array();
     for (const auto& [key, flow] : flows_) flows.push_back(flow);
@@ -76,7 +95,8 @@ class FlowReader {
   void add_flows(const json& flows) {
     const auto get_rank = [](const json& flow) {
       const double age = flow.at("age_s");
-      return std::tuple(age > kMaxCurrentAgeSeconds, !is_responsive(flow.at("hops").back()), age);
+      return std::tuple(age > kMaxCurrentAgeSeconds,
+                        !std::ranges::all_of(flow.at("hops"), is_responsive), age);
     };
     for (const json& flow : flows) {
       if (!names_.identities.contains(flow.at("sender")) ||
@@ -92,6 +112,8 @@ class FlowReader {
   const json& roster_;
   const CallNames& names_;
   std::set<RelayId> asked_relays_;
+  std::set<RelayId> observed_relays_;
+  CallObservations observations_;
   std::map<json, json> flows_;
   json errors_ = json::object();
 };
@@ -144,13 +166,23 @@ void add_browser_hops(const json& browser, bool is_sender, json& flow) {
   flow["loss_percent"] = telemetry::to_percent(1 - delivery_ratio);
 }
 
-// A silent client confirms no packet, so its hop and its flow count as wholly lost. Its relays pass
-// the packets to each other and back, and the path leaves that loop out.
-void mark_silent_receiver(json& flow) {
+// The relays of a silent receiver pass its packets to each other and back.
+void remove_loops(json& flow) {
   auto& hops = flow.at("hops").get_ref<json::array_t&>();
+  for (auto hop = hops.begin(); hop != hops.end(); ++hop) {
+    if (hop->at("hop").at("type") != "relay") continue;
+    const auto is_repetition = [&](const json& later) { return later.at("hop") == hop->at("hop"); };
+    hops.erase(hop + 1, std::find_if(hops.rbegin(), hops.rend(), is_repetition).base());
+  }
+}
+
+// A silent link shows no gaps, so it and its flow count as wholly lost.
+void mark_silent_hops(json& flow) {
+  json& hops = flow.at("hops");
   flow["responsive"] = std::ranges::all_of(hops, is_responsive);
   if (flow["responsive"]) return;
   flow["loss_percent"] = flow["residual_loss_percent"] = 100.0;
+  flow.erase("receiver_count");
   const auto mark_lost = [](json& count) {
     count.update({{"received", 0}, {"lost", count.at("sent")}, {"loss_percent", 100.0}});
   };
@@ -159,16 +191,11 @@ void mark_silent_receiver(json& flow) {
     mark_lost(hop);
     if (hop.contains("residual")) mark_lost(hop["residual"]);
   }
-  for (auto hop = hops.begin(); hop != hops.end(); ++hop) {
-    if (hop->at("hop").at("type") != "relay") continue;
-    const auto repetition = std::find_if(
-        hop + 1, hops.end(), [&](const json& later) { return later.at("hop") == hop->at("hop"); });
-    if (repetition != hops.end()) hops.erase(hop + 1, repetition + 1);
-  }
 }
 
 // Returns the gateways' errors by name.
-json add_browsers(std::map<std::string, std::future<json>>& responses, json& flows) {
+json add_browsers(std::map<std::string, std::future<json>>& responses, json& flows,
+                  CallObservations& observations) {
   // After a failover, the old gateway may still hold a silent connection.
   const auto count_packets = [](const json& browser) {
     return browser.is_null() ? 0
@@ -186,6 +213,11 @@ json add_browsers(std::map<std::string, std::future<json>>& responses, json& flo
       }
     } catch (const admin::HttpError& error) {
       errors[gateway_name] = error.what();
+    }
+  }
+  for (const auto& [member, browser] : browsers) {
+    if (!is_responsive(browser.at("uplink")) || !is_responsive(browser.at("downlink"))) {
+      observations.silent_browsers.insert(member.get<uint32_t>());
     }
   }
   for (json& flow : flows) {
@@ -208,8 +240,9 @@ json trace_call(const ClusterAccess& access, const std::string& call_name,
   reader.read_flows([&](const auto& relay) { return roster_relays.contains(relay.id); });
   // The directory learns of a member's move up to minutes later.
   if (std::ranges::any_of(names.identities, [&](const auto& member) {
-        return options.receiver.value_or(member.second) == member.second &&
-               !reader.has_current_flow(member.first);
+        return (options.receiver.value_or(member.second) == member.second &&
+                !reader.has_current_flow(member.first)) ||
+               (options.sender == member.second && !reader.is_heard(member.first));
       })) {
     const CallId call = telemetry::parse_call_id(roster.at("call_id").get<std::string>());
     reader.read_flows([&](const auto& relay) { return options.may_carry_call(relay, call); });
@@ -222,14 +255,20 @@ json trace_call(const ClusterAccess& access, const std::string& call_name,
     }
   }
   auto browser_responses = request_browsers(access, roster, flows);
-  json gateway_errors = add_browsers(browser_responses, flows);
-  for (json& flow : flows) mark_silent_receiver(flow);
-  add_names_recursively(flows, [&](const std::string&) { return &names; });
-  return {{"call", roster},
-          {"flows", std::move(flows)},
-          {"has_telemetry", access.config.relay.telemetry},
-          {"relay_errors", std::move(relay_errors)},
-          {"gateway_errors", std::move(gateway_errors)}};
+  CallObservations observations = reader.list_observations();
+  json gateway_errors = add_browsers(browser_responses, flows, observations);
+  json trace = {{"call", roster},
+                {"flows", std::move(flows)},
+                {"has_telemetry", access.config.relay.telemetry},
+                {"relay_errors", std::move(relay_errors)},
+                {"gateway_errors", std::move(gateway_errors)}};
+  add_trace_states(observations, names.identities, trace);
+  for (json& flow : trace["flows"]) {
+    remove_loops(flow);
+    mark_silent_hops(flow);
+  }
+  add_names_recursively(trace["flows"], [&](const std::string&) { return &names; });
+  return trace;
 }
 
 }  // namespace listcast::monitor

@@ -9,7 +9,8 @@
 namespace listcast::monitor {
 
 struct TraceOptions {
-  // The identity of the only member whose inbound flows matter.
+  // The identities of the only members whose flows matter.
+  std::optional<std::string> sender;
   std::optional<std::string> receiver;
   // Selects the relays to ask if those in the roster have no current flow to a receiver.
   std::function<bool(const cluster::RelayNode&, CallId)> may_carry_call =
@@ -17,7 +18,7 @@ struct TraceOptions {
 };
 
 // Reads the call's roster from the directory, and its flows' latest paths from the relays.
-// Returns {call, flows, relay_errors}. Throws admin::HttpError if the roster cannot be read.
+// Returns the response to GET /v1/traces. Throws admin::HttpError if the roster cannot be read.
 nlohmann::json trace_call(const ClusterAccess& access, const std::string& call_name,
                           const TraceOptions& options);
 

@@ -25,8 +25,8 @@ constexpr size_t kMaxUndecidedEventCount = 50'000;
 
 // Outlasts the reports that its neighbors make until they have reloaded too.
 constexpr Duration kRemovedNodeRetention = 10min;
-// An event reaches a node's API at most this long after its end.
-constexpr double kReportDelaySeconds = 3;
+// A failure is not refuted after its relay has answered for this long.
+constexpr double kRefutationSeconds = 3 * kReconnectSeconds;
 
 size_t get_verdict_share(size_t relay_count) {
   return std::min(kVerdictBudget / relay_count + 1, kMaxRelayVerdictLimit);
@@ -69,7 +69,9 @@ Fleet::Fleet(ClusterAccess access, Duration poll_interval, const Fleet* previous
     : access_(std::move(access)),
       shared_(previous != nullptr ? previous->shared_ : std::make_shared<SharedObservations>()),
       undecided_events_(previous != nullptr ? previous->undecided_events_
-                                            : std::make_shared<EventMap>()) {
+                                            : std::make_shared<EventMap>()),
+      explained_silences_(previous != nullptr ? previous->explained_silences_
+                                              : std::make_shared<EventMap>()) {
   start_polls(poll_interval, previous);
   if (previous != nullptr) remove_nodes(*previous);
 }
@@ -102,7 +104,7 @@ void Fleet::start_polls(Duration poll_interval, const Fleet* previous) {
   };
   for (int64_t index = 0; const cluster::RelayNode& relay : access_.config.relays) {
     settings[relay.name] = {access_.make_client(relay.admin_address), detail_interval,
-                            verdict_share};
+                            verdict_share, relay.client_address.advertised};
     add_node(relay.name, /*is_gateway=*/false, index++);
   }
   // Without a phase, so that the browsers are known before the relays' first events are stored.
@@ -316,13 +318,13 @@ json Fleet::take_events() {
       cause = suspect->explain_event(event);
       is_stored = cause == (event["kind"] == "failover" ? Cause::kRelay : Cause::kOther);
     }
-    if (is_stored) {
-      events.push_back(std::move(event));
-    } else if (cause == Cause::kUndecided && undecided_events_->size() < kMaxUndecidedEventCount) {
-      // Only the address separates the sessions of one gateway link.
-      const std::string key = make_event_key(event) + event["hop"].value("address", "");
-      (*undecided_events_)[{key, event["started_at"].get<int64_t>()}].swap(event);
-    }
+    if (is_stored) return events.push_back(std::move(event));
+    if (cause == Cause::kOther || (cause == Cause::kRelay && !is_link_silence(event))) return;
+    EventMap& retained_events = cause == Cause::kRelay ? *explained_silences_ : *undecided_events_;
+    if (retained_events.size() >= kMaxUndecidedEventCount) return;
+    // Only the address separates the sessions of one gateway link.
+    const std::string key = make_event_key(event) + event["hop"].value("address", "");
+    retained_events[{key, event["started_at"].get<int64_t>()}].swap(event);
   };
   for (auto& [key, event] : std::exchange(*undecided_events_, {})) select_event(event);
   for (const auto& [name, node] : nodes_) {
@@ -336,7 +338,28 @@ json Fleet::take_events() {
     return removed != removed_nodes_.end() &&
            io::read_clock() - removed->second.removal_time > kRemovedNodeRetention;
   });
+  review_explained_silences(events);
   return events;
+}
+
+void Fleet::review_explained_silences(const json& events) {
+  std::set<std::string> refuted_relays;
+  for (const json& event : events) {
+    if (event.contains(kRefutedField)) refuted_relays.insert(event.at(kReporterField));
+  }
+  for (auto next = explained_silences_->begin(); next != explained_silences_->end();) {
+    const auto entry = next++;
+    const std::string name = get_suspect_name(entry->second);
+    if (refuted_relays.contains(name)) {
+      undecided_events_->insert(explained_silences_->extract(entry));
+      continue;
+    }
+    const RelayPoller* poller = find_poller(name);
+    const RelayReport report = poller != nullptr ? poller->get_report() : RelayReport();
+    if (poller == nullptr || report.last_answer_at - report.answering_since > kRefutationSeconds) {
+      explained_silences_->erase(entry);
+    }
+  }
 }
 
 ReadPositions Fleet::list_read_positions() const {

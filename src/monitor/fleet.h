@@ -65,6 +65,8 @@ class Fleet {
   // Also finds a removed node.
   RelayPoller* find_poller(const std::string& name) const;
   void update_verdict_limits();
+  // Makes the silences undecided again whose relay's failure one of `events` refutes.
+  void review_explained_silences(const nlohmann::json& events);
   // Returns the cause of a relay link's congestion, and nothing for other events.
   std::optional<Cause> explain_congestion(const nlohmann::json& event) const;
   // For a relay's `event` about the attachment of a browser's member, names the gateway link and
@@ -74,6 +76,8 @@ class Fleet {
   ClusterAccess access_;
   std::shared_ptr<SharedObservations> shared_;
   std::shared_ptr<EventMap> undecided_events_;
+  // The silent links that a relay's failure explains, while that can still be refuted.
+  std::shared_ptr<EventMap> explained_silences_;
   std::map<std::string, std::shared_ptr<Node>> nodes_;
   std::map<std::string, RemovedNode> removed_nodes_;
   std::optional<PeriodicTask> limit_task_;

@@ -75,7 +75,8 @@ json summarize_site_links(const Fleet& fleet) {
   std::map<std::pair<std::string_view, std::string_view>, Total> totals;
   visit_links(fleet, [&](const Link& link) {
     Total& total = totals[{link.from->site, link.to->site}];
-    total.count += link.report->count;
+    // A silent link shows no gaps.
+    if (link.report->is_responsive) total.count += link.report->count;
     ++total.link_count;
     ++total.state_counts[link.state];
   });
@@ -106,7 +107,8 @@ json list_links(const Fleet& fleet, const std::function<bool(const Link&)>& is_s
     rows.push_back(std::move(row));
   });
   std::ranges::stable_sort(rows, std::greater(), [](const json& row) {
-    return std::pair(row["loss_percent"].get<double>(), row["state"] != "up");
+    return std::tuple(row["responsive"] == false, row["loss_percent"].get<double>(),
+                      row["state"] != "up");
   });
   return {{"links", std::move(rows)}};
 }

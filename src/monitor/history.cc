@@ -15,6 +15,7 @@
 #include "monitor/degraded_event.h"
 #include "monitor/link_log.h"
 #include "monitor/member_names.h"
+#include "monitor/wall_clock.h"
 
 namespace listcast::monitor {
 namespace {
@@ -60,6 +61,23 @@ constexpr auto kSchema = R"sql(
   CREATE TABLE IF NOT EXISTS gaps (
     started_at REAL NOT NULL, ended_at REAL NOT NULL, reason TEXT NOT NULL);
 )sql";
+
+// Adds the tables that releases up to 0.5.0 lack, and derives their rows. They stored a gap for
+// the calls that they could not look up.
+constexpr auto kSchemaExtension = R"sql(
+  CREATE TABLE recording_periods (started_at REAL PRIMARY KEY, ended_at REAL NOT NULL) WITHOUT ROWID;
+  INSERT INTO recording_periods
+    SELECT 0, max(read_at, (SELECT ifnull(max(last_seen_at), 0) FROM events))
+    FROM read_positions ORDER BY read_at DESC LIMIT 1;
+  CREATE TABLE unnamed_calls (call_id TEXT PRIMARY KEY, added_at REAL NOT NULL) WITHOUT ROWID;
+  INSERT INTO unnamed_calls
+    SELECT DISTINCT call_id, 0 FROM event_calls WHERE call_id NOT IN (SELECT call_id FROM calls);
+  DELETE FROM gaps WHERE reason LIKE '%could not look up%';
+)sql";
+
+// The lookup of a new event's call normally ends within this time.
+constexpr double kLookupSeconds = 3;
+constexpr int kMaxUnnamedEventCount = 10'000;
 
 // The write-ahead log's share of the size limit.
 uint64_t get_log_limit(const Retention& retention) {
@@ -198,7 +216,6 @@ HistoryCursor make_first_cursor(double now) {
 
 void extend_gap(std::optional<HistoryGap>& gap, const HistoryGap& other) {
   if (!gap) gap = other;
-  if (gap->reason == kUnnamedCallReason) gap->reason = other.reason;
   gap->started_at = std::min(gap->started_at, other.started_at);
   gap->ended_at = std::max(gap->ended_at, other.ended_at);
 }
@@ -225,6 +242,11 @@ History::History(const std::filesystem::path& file, const Retention& retention)
                                          version, kSchemaVersion));
   }
   database_->exec(kSchema);
+  if (!database_->tableExists("unnamed_calls")) {
+    SQLite::Transaction transaction(*database_);
+    database_->exec(kSchemaExtension);
+    transaction.commit();
+  }
   // A complete file opens without a write, so that it can be read on a full disk.
   if (version == 0) database_->exec(fmt::format("PRAGMA user_version = {}", kSchemaVersion));
   const int page_size = database_->execAndGet("PRAGMA page_size");
@@ -262,7 +284,8 @@ void History::copy_readable_rows(const std::filesystem::path& damaged_file) {
   source.exec("PRAGMA writable_schema = ON");
   database_->exec("PRAGMA foreign_keys = OFF");
   SQLite::Transaction transaction(*database_);
-  for (const char* table : {"events", "event_calls", "calls", "call_departures", "call_names"}) {
+  for (const char* table : {"events", "event_calls", "calls", "call_departures", "call_names",
+                            "recording_periods", "unnamed_calls"}) {
     for (const char* order : {"ASC", "DESC"}) copy_table(source, *database_, table, order);
   }
   database_->exec(
@@ -316,7 +339,12 @@ void History::record_event(json event) {
                       started_at, last_seen_at, loss_percent, admin::serialize_json(event));
     id = database_->getLastInsertRowid();
   }
-  if (is_refuted) execute_statement(*database_, "DELETE FROM event_calls WHERE event = ?", id);
+  if (is_refuted) {
+    execute_statement(*database_, "DELETE FROM event_calls WHERE event = ?", id);
+    // Unlike failed polls, such an outage was never observed.
+    execute_statement(*database_, "DELETE FROM events WHERE id = ? AND body ->> '$.error' = ?", id,
+                      kInferredOutageError);
+  }
   if (is_refuted && !has_nested_failure) {
     execute_statement(
         *database_,
@@ -325,8 +353,15 @@ void History::record_event(json event) {
         started_at - kEpisodeGapSeconds, last_seen_at, event["hop"].value("relay", ""));
   }
   for (const json& call : calls) {
-    execute_statement(*database_, "INSERT OR IGNORE INTO event_calls VALUES (?, ?)", id,
-                      call.at("call_id").get<std::string>());
+    const std::string call_id = call.at("call_id");
+    execute_statement(*database_,
+                      "INSERT OR IGNORE INTO event_calls SELECT id, ?2 FROM events WHERE id = ?1",
+                      id, call_id);
+    if (database_->getChanges() == 0) continue;
+    execute_statement(*database_,
+                      "INSERT OR IGNORE INTO unnamed_calls SELECT ?1, ?2 "
+                      "WHERE ?1 NOT IN (SELECT call_id FROM calls)",
+                      call_id, read_unix_seconds());
   }
 }
 
@@ -346,8 +381,23 @@ void History::record_calls(const json& calls, double now) {
     }
     execute_statement(*database_, "INSERT OR REPLACE INTO call_names VALUES (?, ?)", names.name,
                       now);
+    execute_statement(*database_, "DELETE FROM unnamed_calls WHERE call_id = ?", call_id);
   }
   transaction.commit();
+}
+
+void History::record_unknown_calls(const std::set<std::string>& call_ids) {
+  if (call_ids.empty()) return;
+  const std::lock_guard lock(mutex_);
+  execute_statement(*database_,
+                    "DELETE FROM unnamed_calls WHERE call_id IN (SELECT value FROM json_each(?))",
+                    json(call_ids).dump());
+}
+
+void History::record_period(const Period& period) {
+  const std::lock_guard lock(mutex_);
+  execute_statement(*database_, "INSERT OR REPLACE INTO recording_periods VALUES (?, ?)",
+                    period.start, period.end);
 }
 
 void History::record_gap(const HistoryGap& gap) {
@@ -381,15 +431,39 @@ ReadPositions History::list_read_positions(double now) const {
   return positions;
 }
 
+std::vector<Period> History::list_periods() const {
+  const std::lock_guard lock(mutex_);
+  SQLite::Statement select(*database_, "SELECT * FROM recording_periods");
+  std::vector<Period> periods;
+  while (select.executeStep()) periods.push_back(select.getColumns<Period, 2>());
+  return periods;
+}
+
+json History::list_unnamed_events() const {
+  const std::lock_guard lock(mutex_);
+  SQLite::Statement select(
+      *database_,
+      "SELECT json_remove(body, '$.calls'), call_id FROM unnamed_calls "
+      "CROSS JOIN event_calls USING (call_id) JOIN events ON id = event LIMIT ?");
+  select.bind(1, kMaxUnnamedEventCount);
+  json events = json::array();
+  while (select.executeStep()) {
+    events.push_back(json::parse(select.getColumn(0).getString()));
+    events.back()["calls"].push_back({{"call_id", select.getColumn(1).getString()}});
+  }
+  return events;
+}
+
 std::optional<std::string> History::find_gap_reason(const HistoryQuery& query) const {
   const std::lock_guard lock(mutex_);
-  SQLite::Statement select(*database_,
-                           "SELECT reason FROM gaps WHERE ended_at >= ?1 AND started_at <= ?2 "
-                           "AND (reason != ?3 OR EXISTS (SELECT 1 FROM events "
-                           "JOIN event_calls ON event = id WHERE last_seen_at >= gaps.started_at "
-                           "AND events.started_at <= gaps.ended_at + ?4 "
-                           "AND call_id NOT IN (SELECT call_id FROM calls)))");
-  SQLite::bind(select, query.since, query.until, kUnnamedCallReason, kRecentSeconds);
+  SQLite::Statement select(
+      *database_,
+      "SELECT reason FROM gaps WHERE ended_at >= ?1 AND started_at <= ?2 UNION ALL "
+      "SELECT 'the monitor could not look up the name of a call in the directory' "
+      "FROM unnamed_calls CROSS JOIN event_calls USING (call_id) CROSS JOIN events ON id = event "
+      "WHERE ?3 AND added_at < ?4 AND last_seen_at >= ?1 AND started_at <= ?2");
+  SQLite::bind(select, query.since, query.until, int{query.call_name.has_value()},
+               read_unix_seconds() - kLookupSeconds);
   return select.executeStep() ? std::optional(select.getColumn(0).getString()) : std::nullopt;
 }
 
@@ -404,9 +478,12 @@ bool History::has_call(const std::string& name) const {
 
 void History::select_events(const HistoryQuery& query, const HistoryCursor& cursor,
                             std::vector<std::pair<HistoryCursor, json>>& rows) const {
+  // The keys of the directory's outages are those from ?8 to ?9.
   const char* call_filter =
       query.call_name ? "AND id IN (SELECT event FROM calls JOIN event_calls USING (call_id) "
-                        "WHERE name = ?4)"
+                        "WHERE name = ?4 UNION ALL SELECT events.id "
+                        "FROM events, json_each(body, '$.shards') "
+                        "WHERE events.key BETWEEN ?8 AND ?9 AND value = ?7)"
                       : "";
   // The unary plus keeps SQLite from scanning all events by id.
   const char* range = cursor.is_recent
@@ -421,7 +498,12 @@ void History::select_events(const HistoryQuery& query, const HistoryCursor& curs
                static_cast<int64_t>(query.limit + 1 - rows.size()));
   select.bind(5, cursor.last_seen_at);
   select.bind(6, cursor.event_id);
-  if (query.call_name) select.bind(4, *query.call_name);
+  if (query.call_name) {
+    select.bind(4, *query.call_name);
+    if (query.shard) select.bind(7, *query.shard);
+    select.bind(8, fmt::format("[\"{}", kDirectoryOutageKind));
+    select.bind(9, fmt::format("[\"{}~", kDirectoryOutageKind));
+  }
   while (select.executeStep()) {
     HistoryCursor position = cursor;
     if (!cursor.is_recent) position.last_seen_at = select.getColumn(2).getDouble();
@@ -498,6 +580,14 @@ void History::apply_retention(double now, const std::function<void()>& pause) {
     delete_oldest_rows(table, key, expiry_time, INT_MAX, pause);
   std::unique_lock lock(mutex_);
   execute_statement(*database_, "DELETE FROM gaps WHERE ended_at < ?", expiry_time);
+  // The last expired period is the start of a gap.
+  execute_statement(*database_,
+                    "DELETE FROM recording_periods WHERE ended_at < "
+                    "(SELECT max(ended_at) FROM recording_periods WHERE ended_at < ?)",
+                    expiry_time);
+  database_->exec(
+      "DELETE FROM unnamed_calls WHERE NOT EXISTS "
+      "(SELECT 1 FROM event_calls WHERE event_calls.call_id = unnamed_calls.call_id)");
   lock.unlock();
   const auto count_rows = [&](const char* table) {
     const std::lock_guard count_lock(mutex_);

@@ -5,10 +5,12 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/time.h"
 #include "monitor/event_key.h"
+#include "monitor/link_log.h"
 
 namespace SQLite {
 class Database;
@@ -44,11 +46,7 @@ struct HistoryGap {
   std::string reason;
 };
 
-// A stored gap with this reason holds only while an event of its period has a call without a name.
-inline constexpr auto kUnnamedCallReason =
-    "the monitor could not look up the name of a call in the directory";
-
-// Makes `gap` cover `other`, whose reason it takes if it is empty or has kUnnamedCallReason.
+// Makes `gap` cover `other`, whose reason it takes if it is empty.
 void extend_gap(std::optional<HistoryGap>& gap, const HistoryGap& other);
 
 // Whether `error` of a History says that its file is damaged.
@@ -66,6 +64,8 @@ struct HistoryQuery {
   HistoryCursor cursor;
   // Whether each event keeps the `active` of its last stored report.
   bool keeps_active_field = false;
+  // The directory shard of `call_name`, whose outages match too.
+  std::optional<uint32_t> shard;
 };
 
 // Verdicts, degraded flows and failovers on disk, with the names of their calls. Thread-safe.
@@ -85,12 +85,20 @@ class History {
   void record_events(const nlohmann::json& events);
   // Stores an array of {call_id, ...} with the fields of parse_call_names. Former members are kept.
   void record_calls(const nlohmann::json& calls, double now);
+  // Ends the lookups of these calls, which the directory does not know.
+  void record_unknown_calls(const std::set<std::string>& call_ids);
+  // Adds the period, or extends the one with the same start.
+  void record_period(const Period& period);
   void record_gap(const HistoryGap& gap);
   void record_read_positions(const ReadPositions& positions);
 
   // Leaves out the positions after `now`, which a wrong clock has written.
   ReadPositions list_read_positions(double now) const;
-  // Returns the reason of a gap that overlaps the period of `query`.
+  // Returns the periods in which events were recorded.
+  std::vector<Period> list_periods() const;
+  // Returns events whose call has yet to be looked up, each with only that call.
+  nlohmann::json list_unnamed_events() const;
+  // Returns why events of the period of `query` may be missing from its result.
   std::optional<std::string> find_gap_reason(const HistoryQuery& query) const;
   // Whether a call of this name was recorded within the retention limits, with or without events.
   bool has_call(const std::string& name) const;

@@ -107,8 +107,8 @@ double get_offset_s(const json& page) {
 
 // The clock of `page` is ahead of that of `event` by `offset_s`, or was not when `event` was
 // stored.
-bool refutes_outage(const json& page, const json& event, double offset_s) {
-  if (!event.contains("error") || !page.contains(kAnswerPeriodsField)) return false;
+bool has_answers_throughout(const json& page, const json& event, double offset_s) {
+  if (!page.contains(kAnswerPeriodsField)) return false;
   const json& hop = event.at("hop");
   const json period =
       page[kAnswerPeriodsField].value(hop.value("relay", hop.value("gateway", "")), json());
@@ -119,16 +119,51 @@ bool refutes_outage(const json& page, const json& event, double offset_s) {
          period.at(1) > ended_at + offset_s;
 }
 
+// A relay also answers throughout a short stall, which it reports itself.
+bool refutes_failover(const json& page, const json& failover, double offset_s) {
+  return has_answers_throughout(page, failover, offset_s) &&
+         std::ranges::none_of(page.at("events"), [&](const json& event) {
+           return event.at("hop") == failover.at("hop") &&
+                  have_common_period(event, shift_event(failover, offset_s), kTimeToleranceSeconds);
+         });
+}
+
+// Changes the events of `page` that the polls of the monitor of `other` contradict.
+void apply_refutations(const json& other, json& page) {
+  const double offset_s = get_offset_s(other) - get_offset_s(page);
+  auto& events = page.at("events").get_ref<json::array_t&>();
+  std::erase_if(events, [&](const json& event) {
+    return event.contains("error") && has_answers_throughout(other, event, offset_s);
+  });
+  for (json& event : events) {
+    if (event.at("kind") == "failover" && refutes_failover(other, event, offset_s)) {
+      event[kFailureField] = kRefutedFailure;
+    }
+  }
+}
+
 }  // namespace
 
+std::vector<Period> list_recording_periods(const std::vector<json>& pages) {
+  std::vector<Period> periods;
+  for (const json& page : pages) {
+    const double offset_s = get_offset_s(page);
+    for (const json& period : page.value(kRecordingPeriodsField, json::array())) {
+      periods.push_back(
+          {period.at(0).get<double>() - offset_s, period.at(1).get<double>() - offset_s});
+    }
+  }
+  return periods;
+}
+
 json merge_history_pages(std::vector<json> pages) {
+  const bool is_name_known =
+      std::ranges::any_of(pages, [](const json& page) { return !page.contains(kNameErrorField); });
   for (json& page : pages) {
-    std::erase_if(page.at("events").get_ref<json::array_t&>(), [&](const json& event) {
-      return std::ranges::any_of(pages, [&](const json& other) {
-        return &other != &page &&
-               refutes_outage(other, event, get_offset_s(other) - get_offset_s(page));
-      });
-    });
+    if (is_name_known) page.erase(kNameErrorField);
+    for (const json& other : pages) {
+      if (&other != &page) apply_refutations(other, page);
+    }
   }
   std::ranges::stable_sort(pages, {}, [&](const json& page) {
     return std::pair(page.contains("incomplete_reason"),
@@ -145,7 +180,8 @@ json merge_history_pages(std::vector<json> pages) {
       result.emplace("incomplete_reason", page["incomplete_reason"]);
     }
   }
-  for (const char* field : {kClockOffsetField, kAnswerPeriodsField}) result.erase(field);
+  for (const char* field : {kClockOffsetField, kAnswerPeriodsField, kRecordingPeriodsField})
+    result.erase(field);
   return result;
 }
 

@@ -80,6 +80,7 @@ void HistoryStore::add_events(json events, ReadPositions positions) {
     queue_.add_event(std::move(event));
   }
   queue_.positions = std::move(positions);
+  extend_period();
   if (write_start_time_ < io::read_clock() - kStallTimeout) {
     count_error(fmt::format("a write to {} has not ended", file_.string()));
   }
@@ -90,9 +91,28 @@ void HistoryStore::add_calls(const json& calls) {
   for (const json& call : calls) queue_.add_call(call);
 }
 
-void HistoryStore::add_gap(const HistoryGap& gap) {
+void HistoryStore::extend_period() {
+  const TimePoint now = io::read_clock();
+  const double wall_time = read_unix_seconds();
+  // A step of the wall clock to before the period's start begins another one.
+  if (std::exchange(round_time_, now) < now - from_seconds(kMaxRoundIntervalSeconds) ||
+      wall_time < period_started_at_) {
+    period_started_at_ = wall_time;
+  }
+  queue_.periods[period_started_at_] =
+      std::max(period_started_at_, wall_time - kReportDelaySeconds);
+}
+
+void HistoryStore::add_unknown_calls(const std::vector<std::string>& call_ids) {
   const std::lock_guard lock(mutex_);
-  extend_gap(queue_.gap, gap);
+  if (queue_.unknown_calls.size() < kMaxQueueSize) {
+    queue_.unknown_calls.insert(call_ids.begin(), call_ids.end());
+  }
+}
+
+json HistoryStore::take_unnamed_events() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(unnamed_events_, json::array());
 }
 
 void HistoryStore::count_error(const std::string& error) {
@@ -139,6 +159,15 @@ json HistoryStore::list_events(const HistoryQuery& query) const {
   return page;
 }
 
+std::vector<Period> HistoryStore::list_periods() const {
+  std::vector<Period> periods = read_history(std::mem_fn(&History::list_periods));
+  const std::lock_guard lock(mutex_);
+  if (round_time_ >= io::read_clock() - from_seconds(kMaxRoundIntervalSeconds)) {
+    periods.push_back({period_started_at_, HistoryQuery().until});
+  }
+  return periods;
+}
+
 void HistoryStore::open_history() {
   if (history_ && !std::filesystem::exists(file_)) {
     history_.reset();
@@ -173,7 +202,11 @@ void HistoryStore::apply_retention(std::unique_lock<std::timed_mutex>& history_l
     const std::lock_guard lock(mutex_);
     write_start_time_ = io::read_clock();
   });
-  if (is_due) history_->shrink_file();
+  if (!is_due) return;
+  json events = history_->list_unnamed_events();
+  history_->shrink_file();
+  const std::lock_guard lock(mutex_);
+  unnamed_events_.swap(events);
 }
 
 void HistoryStore::write_batch(const Batch& batch) {
@@ -194,6 +227,8 @@ void HistoryStore::write_batch(const Batch& batch) {
     }
   }
   history_->record_events(events);
+  history_->record_unknown_calls(batch.unknown_calls);
+  for (const auto& [start, end] : batch.periods) history_->record_period({start, end});
   if (batch.gap) history_->record_gap(*batch.gap);
   if (const TimePoint now = io::read_clock(); now >= next_position_time_ || find_problem()) {
     history_->record_read_positions(batch.positions);
@@ -222,6 +257,8 @@ void HistoryStore::write_queue() {
     for (auto& [key, event] : queue_.events) batch.add_event(std::move(event));
     for (const auto& [call_id, call] : queue_.calls) batch.add_call(call);
     if (queue_.gap) extend_gap(batch.gap, *queue_.gap);
+    batch.unknown_calls.merge(queue_.unknown_calls);
+    for (const auto& [start, end] : queue_.periods) batch.periods[start] = end;
     batch.positions.swap(queue_.positions);
     queue_ = std::move(batch);
     // An attempt to write a long queue, or to replace a large file, takes a while.

@@ -21,16 +21,21 @@ class HistoryStore {
   // Makes a last attempt to write the queue.
   ~HistoryStore();
 
-  // Takes the results of Fleet::take_events and Fleet::list_read_positions.
+  // Takes the results of Fleet::take_events and Fleet::list_read_positions. The history counts as
+  // recorded while the calls are at most kMaxRoundIntervalSeconds apart.
   void add_events(nlohmann::json events, ReadPositions positions);
   // Takes the argument of History::record_calls.
   void add_calls(const nlohmann::json& calls);
-  void add_gap(const HistoryGap& gap);
+  void add_unknown_calls(const std::vector<std::string>& call_ids);
+  // Returns a recent result of History::list_unnamed_events once, and otherwise no events.
+  nlohmann::json take_unnamed_events();
 
-  // Both throw admin::HttpError 503 if the file cannot be read within a second.
+  // These three throw admin::HttpError 503 if the file cannot be read within a second.
   bool has_call(const std::string& name) const;
   // Returns the response to GET /v1/history.
   nlohmann::json list_events(const HistoryQuery& query) const;
+  // Returns the periods in which events were recorded. The current one has no end.
+  std::vector<Period> list_periods() const;
 
   // Returns why the history cannot be written at present.
   std::optional<std::string> find_problem() const;
@@ -44,7 +49,10 @@ class HistoryStore {
     std::map<std::pair<std::string, int64_t>, nlohmann::json> events;
     std::map<std::string, nlohmann::json> calls;  // By call_id
     ReadPositions positions;
-    // Covers the events that exceeded the queue's limit, and those of add_gap.
+    std::set<std::string> unknown_calls;
+    // The end of each recording period, by its start.
+    std::map<double, double> periods;
+    // Covers the events that exceeded the queue's limit.
     std::optional<HistoryGap> gap;
 
     void add_event(nlohmann::json event);
@@ -53,6 +61,7 @@ class HistoryStore {
 
   // Calls `read` with the history.
   auto read_history(const auto& read) const;
+  void extend_period();
   void open_history();
   void write_batch(const Batch& batch);
   void apply_retention(std::unique_lock<std::timed_mutex>& history_lock);
@@ -73,8 +82,12 @@ class HistoryStore {
   TimePoint next_retention_time_;
   TimePoint next_position_time_;
 
-  mutable std::mutex mutex_;  // Guards the next five.
+  mutable std::mutex mutex_;  // Guards the next eight.
   Batch queue_;
+  // Of the current recording period, and of its latest add_events.
+  double period_started_at_ = 0;
+  TimePoint round_time_ = TimePoint::min();
+  nlohmann::json unnamed_events_ = nlohmann::json::array();
   TimePoint retry_time_;
   std::optional<std::string> problem_;
   TimePoint write_start_time_ = kNever;

@@ -7,12 +7,14 @@
 #include "cluster/find_node.h"
 #include "cluster/reload.h"
 #include "io/clock.h"
+#include "membership/placement.h"
 #include "monitor/call_lookup.h"
 #include "monitor/call_trace.h"
 #include "monitor/dashboard.h"
 #include "monitor/fleet_summary.h"
 #include "monitor/history_merge.h"
 #include "monitor/node_poller.h"
+#include "monitor/recording_periods.h"
 #include "monitor/wall_clock.h"
 
 namespace listcast::monitor {
@@ -72,14 +74,7 @@ Monitor::Monitor(const MonitorOptions& options, cluster::ClusterConfig config,
       nodes_(std::make_shared<NodePoller>(fleet_->get_access().config, keys, poll_interval_)),
       keys_fingerprint_(cluster::compute_fingerprint(keys, cluster::KeyRole::kMonitor)),
       store_task_(poll_interval_, poll_interval_, [this] { store_events(); }),
-      resolve_task_(CallResolver::kInterval, CallResolver::kInterval,
-                    [this] {
-                      if (const auto gap = resolver_.remove_idle_calls(io::read_clock()))
-                        history_.add_gap(*gap);
-                      resolver_.resolve_batch(
-                          io::read_clock(), get_fleet()->get_access(),
-                          [this](const json& calls) { history_.add_calls(calls); });
-                    }),
+      resolve_task_(CallResolver::kInterval, CallResolver::kInterval, [this] { resolve_calls(); }),
       server_(
           {.host = options.listen_address.get_host(),
            .port = options.listen_address.port,
@@ -91,9 +86,7 @@ Monitor::Monitor(const MonitorOptions& options, cluster::ClusterConfig config,
   server_.start();
 }
 
-Monitor::~Monitor() {
-  if (const auto gap = resolver_.find_unnamed_period()) history_.add_gap(*gap);
-}
+Monitor::~Monitor() = default;
 
 void Monitor::reload_cluster(cluster::ClusterConfig config, const cluster::ClusterKeys& keys) {
   const std::shared_ptr<Fleet> previous = get_fleet();
@@ -217,7 +210,11 @@ json Monitor::list_verdicts(const HttpRequest& request) const {
 
 json Monitor::list_history(const HttpRequest& request) const {
   HistoryQuery query;
-  if (request.query.contains("call")) query.call_name = get_call_parameter(request);
+  const std::shared_ptr<Fleet> fleet = get_fleet();
+  if (request.query.contains("call")) {
+    query.call_name = get_call_parameter(request);
+    query.shard = membership::get_shard_index(fleet->get_access().config, *query.call_name);
+  }
   query.since = request.get_time_parameter("since", query.since);
   query.until = request.get_time_parameter("until", query.until);
   query.limit = request.get_integer_parameter("limit", kMaxResultCount, query.limit);
@@ -225,19 +222,31 @@ json Monitor::list_history(const HttpRequest& request) const {
   const bool is_for_merge = request.get_integer_parameter("merge", 1, 0) == 1;
   query.keeps_active_field = is_for_merge;
   json page = history_.list_events(query);
-  const std::shared_ptr<Fleet> fleet = get_fleet();
   if (const auto nodes = fleet->list_unread_nodes(query.until); !nodes.empty()) {
     page.emplace(
         "incomplete_reason",
         fmt::format("{} cannot poll {}{}", name_, nodes[0],
                     nodes.size() > 1 ? fmt::format(" and {} more", nodes.size() - 1) : ""));
   }
-  if (const auto gap = query.call_name ? resolver_.find_unnamed_period() : std::nullopt;
-      gap && gap->ended_at >= query.since && gap->started_at <= query.until) {
-    page.emplace("incomplete_reason", gap->reason);
+  const std::vector<Period> periods = history_.list_periods();
+  const bool lists_periods = request.get_integer_parameter("periods", 1, 0) == 1;
+  if (lists_periods) {
+    json& listed_periods = page[kRecordingPeriodsField] = json::array();
+    for (const Period& period : periods) listed_periods.push_back({period.start, period.end});
+  } else if (json gaps =
+                 list_recording_gaps(periods, read_unix_seconds(), {query.since, query.until});
+             !gaps.empty()) {
+    page["gaps"] = std::move(gaps);
+    if (page["events"].empty()) page.emplace("incomplete_reason", kRecordingGapReason);
   }
-  // The name may be among what is missing.
-  if (query.call_name && !page.contains("incomplete_reason")) check_call_name(*query.call_name);
+  try {
+    // The name may be among what is missing.
+    if (query.call_name && page["events"].empty() && !page.contains("incomplete_reason"))
+      check_call_name(*query.call_name);
+  } catch (const admin::HttpError& error) {
+    if (!lists_periods) throw;
+    page[kNameErrorField] = {{"status", error.get_status()}, {"error", error.what()}};
+  }
   if (!is_for_merge) return page;
   page["time"] = read_unix_seconds();
   for (const auto& [name, period] : fleet->list_answer_periods()) {
@@ -283,7 +292,19 @@ void Monitor::store_events() {
   json events = fleet->take_events();
   resolver_.request_event_calls(now, events);
   resolver_.request_calls(now, fleet->take_new_calls());
+  for (json& event :
+       directory_outages_.add_sample(read_unix_seconds(), get_nodes()->assess_directory(*fleet))) {
+    events.push_back(std::move(event));
+  }
   history_.add_events(std::move(events), fleet->list_read_positions());
+}
+
+void Monitor::resolve_calls() {
+  const TimePoint now = io::read_clock();
+  resolver_.remove_idle_calls(now);
+  resolver_.request_event_calls(now, history_.take_unnamed_events());
+  history_.add_unknown_calls(resolver_.resolve_batch(
+      now, get_fleet()->get_access(), [this](const json& calls) { history_.add_calls(calls); }));
 }
 
 }  // namespace listcast::monitor

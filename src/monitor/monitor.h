@@ -6,6 +6,7 @@
 #include "cluster/cluster_config.h"
 #include "cluster/cluster_keys.h"
 #include "monitor/call_resolver.h"
+#include "monitor/directory_outage_log.h"
 #include "monitor/history_store.h"
 #include "monitor/periodic_task.h"
 
@@ -51,6 +52,7 @@ class Monitor {
   nlohmann::json get_relay_status(const admin::HttpRequest& request) const;
   void write_metrics(admin::MetricsWriter& writer) const;
   void store_events();
+  void resolve_calls();
   std::shared_ptr<Fleet> get_fleet() const;
   std::shared_ptr<NodePoller> get_nodes() const;
 
@@ -58,7 +60,8 @@ class Monitor {
   Duration poll_interval_;
   HistoryStore history_;
   CallResolver resolver_;
-  mutable std::mutex mutex_;  // Guards fleet_, nodes_ and keys_fingerprint_
+  DirectoryOutageLog directory_outages_;  // Only store_events uses it.
+  mutable std::mutex mutex_;              // Guards fleet_, nodes_ and keys_fingerprint_
   std::shared_ptr<Fleet> fleet_;
   std::shared_ptr<NodePoller> nodes_;
   std::string keys_fingerprint_;

@@ -80,7 +80,7 @@ json NodePoller::summarize_health(const Fleet& fleet) const {
 }
 
 void NodePoller::write_metrics(const Fleet& fleet, admin::MetricsWriter& writer) const {
-  const ShardHealth health = assess_directory(list_reports(), fleet);
+  const ShardHealth health = assess_directory(fleet);
   for (const cluster::DirectoryNode& node : config_.directories) {
     const auto entry = std::ranges::find(health.blockers, node.name, &ShardBlocker::node);
     if (entry == health.blockers.end() && health.unknown_count + health.blocked_count > 0) continue;

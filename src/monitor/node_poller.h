@@ -24,6 +24,9 @@ class NodePoller {
   // Returns `nodes` and `shards` of GET /v1/health. `fleet` shows how far failed polls are
   // evidence.
   nlohmann::json summarize_health(const Fleet& fleet) const;
+  ShardHealth assess_directory(const Fleet& fleet) const {
+    return assess_directory(list_reports(), fleet);
+  }
   void write_metrics(const Fleet& fleet, admin::MetricsWriter& writer) const;
 
  private:

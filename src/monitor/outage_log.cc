@@ -132,8 +132,10 @@ void OutageLog::record_slowdown(const Period& period, double max_delay_s, bool h
   slowdowns_.push_back({period, max_delay_s, has_kernel_drops});
 }
 
-void OutageLog::record_removal(double now) {
+void OutageLog::record_removal(double now, bool is_running) {
   Outage& outage = open_outage(now);
+  // The process may be a new one if its neighbors have lost it before.
+  outage.is_heard |= is_running && !links_.assess_outage(name_, {outage.started_at, now}).silence;
   outage.ended_at = now;
   outage.is_removal = outage.is_restart = outage.has_changed = true;
   if (outage.failed_poll_count == 0) outages_.pop_back();
@@ -184,6 +186,8 @@ void OutageLog::review_outage(Outage& outage) {
         explain_unobserved_silence(outage, silence);
     }
   }
+  outage.has_changed |= outage.is_removal && !outage.has_silence && evidence.silence;
+  outage.has_silence |= evidence.silence.has_value();
   const bool is_confirmed = has_failed(outage, evidence);
   if (is_confirmed != outage.is_confirmed) {
     outage.is_refuted = !is_confirmed;
@@ -393,6 +397,7 @@ std::vector<Outage> OutageLog::take_outages() {
   for (std::deque<Outage>* outages : {&inferred_outages_, &outages_}) {
     for (Outage& outage : *outages) {
       if (!outage.is_reportable() || (outage.ended_at && !outage.has_changed)) continue;
+      outage.was_refuted |= outage.is_refuted;
       result.push_back(outage);
       outage.is_refuted = false;
       if (!std::exchange(outage.has_changed, false)) result.back().calls.clear();

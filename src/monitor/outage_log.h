@@ -43,12 +43,16 @@ struct Outage {
   bool is_restart = false;
   // It ended with the relay's removal, which counts as a restart but does not prove one.
   bool is_removal = false;
+  // A neighbor has reported a silence that began with it.
+  bool has_silence = false;
   // A neighbor kept hearing the relay, so only the monitor lost it.
   bool is_heard = false;
   // The relay itself failed, and not only the monitor's path to it.
   bool is_confirmed = false;
   // It has been taken as a failure, and the relay's return or its drain has since disproved that.
   bool is_refuted = false;
+  // Unlike is_refuted, it lasts beyond take_outages.
+  bool was_refuted = false;
   // The relay failed for only a part of it, which is another outage.
   bool has_nested_failure = false;
   // Only the neighbors observed it, within an outage of the monitor's path.
@@ -82,8 +86,9 @@ class OutageLog {
   void record_rejection(double now);
   // Takes the node's own `slow` verdict, or a gateway's `loss` verdict.
   void record_slowdown(const Period& period, double max_delay_s, bool has_kernel_drops = false);
-  // Ends the current outage of a relay that has left the cluster file.
-  void record_removal(double now);
+  // Ends the current outage of a relay that has left the cluster file. `is_running` says that it
+  // has answered on another port since its polls failed.
+  void record_removal(double now, bool is_running = false);
 
   // Explains a neighbor's `silence` from the relay. If that outlasts the relay's failure, returns
   // kOther and moves its start to the end of the failure.

@@ -3,6 +3,7 @@
 #include "http/client.h"
 #include "io/clock.h"
 #include "monitor/event_key.h"
+#include "monitor/relay_ping.h"
 #include "monitor/wall_clock.h"
 #include "telemetry/api_format.h"
 #include "telemetry/published_verdict.h"
@@ -69,8 +70,11 @@ void RelayPoller::record_removal() {
     if (!report.is_unreachable && report.last_answer_at == last_answer_at) poll_relay();
   }
   shared_->links.remove_reporter(name_);
+  // Its neighbors close their links now, so they cannot tell a crash from a filtered admin port.
+  const std::optional<SocketAddress> address = get_settings().udp_address;
+  const bool is_running = get_report().is_unreachable && address && ping_relay(*address);
   const std::lock_guard lock(mutex_);
-  outages_.record_removal(read_unix_seconds());
+  outages_.record_removal(read_unix_seconds(), is_running);
 }
 
 json RelayPoller::fetch_events(const std::string& key, const admin::QueryParameters& query) {
@@ -95,7 +99,9 @@ json RelayPoller::fetch_events(const std::string& key, const admin::QueryParamet
     }
     const bool is_gateway_loss =
         event.at("kind") == "loss" && event.at("hop").at("type") == "gateway";
-    if (event["kind"] != "slow" && !is_gateway_loss) continue;
+    // A rise of its links' round trips shows no fault of the node itself.
+    const bool is_slow = event["kind"] == "slow" && event.at("hop").at("type") != "all_relay_links";
+    if (!is_slow && !is_gateway_loss) continue;
     const std::lock_guard lock(mutex_);
     outages_.record_slowdown({event["started_at"], event["last_seen_at"]},
                              event.value("delay_ms", 0.0) / 1000, has_kernel_drops(event));
@@ -277,6 +283,11 @@ json RelayPoller::take_events() {
   for (const Outage& outage : outages_.take_outages()) {
     json event = format_outage(outage);
     if (outage.is_refuted) event[kRefutedField] = true;
+    if (outage.was_refuted && (!outage.is_confirmed || outage.is_planned)) {
+      event[kFailureField] = kRefutedFailure;
+    } else if (outage.is_removal && outage.interrupts_calls() && !outage.has_silence) {
+      event[kFailureField] = kUnconfirmedFailure;
+    }
     if (outage.has_nested_failure) event[kHasNestedFailureField] = true;
     if (outage.is_nested) event[kNestedField] = true;
     // Browsers leave a silent gateway before any relay could confirm its failure.
@@ -322,6 +333,7 @@ Cause RelayPoller::explain_event(json& event) {
   const std::lock_guard lock(mutex_);
   if (event.at("kind") == "failover") {
     const Cause cause = outages_.explain_failover(period.start);
+    event[kFailureField] = cause == Cause::kRelay ? kConfirmedFailure : kUnconfirmedFailure;
     return cause == Cause::kOther && event.contains("reporting_member")
                ? explain_client_failover(event)
                : cause;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "admin/admin_client.h"
+#include "base/socket_address.h"
 #include "base/time.h"
 #include "monitor/browser_index.h"
 #include "monitor/outage_log.h"
@@ -53,6 +54,8 @@ struct PollSettings {
   Duration detail_interval{};
   // The most home-link verdicts to read.
   size_t verdict_limit = 0;
+  // A relay's port for clients.
+  std::optional<SocketAddress> udp_address;
 };
 
 // Polls one relay or gateway. One thread calls poll_relay; the other methods are thread-safe.

@@ -221,6 +221,7 @@ ShardHealth assess_shards(const cluster::ClusterConfig& config, std::span<const 
       ++health.unknown_count;
     } else {
       ++health.blocked_count;
+      health.blocked_shards.insert(shard);
       for (const size_t node : nodes) ++blocked_shard_counts[node];
     }
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -30,6 +31,7 @@ struct ShardHealth {
   std::vector<ShardBlocker> blockers;
   // The blocked shards may accept joins in sites that the observer does not reach.
   bool may_be_cut_off = false;
+  std::set<uint32_t> blocked_shards;  // Their indexes
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardHealth, available_count, blocked_count, unknown_count,
                                    blockers, may_be_cut_off)

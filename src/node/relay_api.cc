@@ -111,14 +111,19 @@ class RelayApi {
       throw admin::HttpError(429, "the relay answers at most 10 trace requests per second");
     }
     std::vector<telemetry::Trace> traces;
+    std::vector<telemetry::IngressStream> streams;
     access_.visit_threads([&](const telemetry::RelayTelemetry& thread, const RelayThreadStatus&) {
       std::ranges::move(thread.list_traces(io::read_clock(), call), std::back_inserter(traces));
+      std::ranges::move(thread.list_ingress_streams(io::read_clock(), call),
+                        std::back_inserter(streams));
     });
     const auto topology = access_.get_topology();
     const telemetry::ApiFormat format = make_format(*topology);
     json flows = json::array();
     for (const telemetry::Trace& trace : traces) flows.push_back(format.format_trace(trace));
-    return {{"flows", std::move(flows)}};
+    return {{"flows", std::move(flows)},
+            {"streams", telemetry::format_ingress_streams(streams)},
+            {"attachments", telemetry::format_attachments(access_.list_attachments(call))}};
   }
 
   json start_drain(const HttpRequest&) {

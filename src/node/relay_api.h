@@ -47,6 +47,9 @@ struct RelayAccess {
   std::function<telemetry::FormerRelays()> get_former_relays = [] {
     return telemetry::FormerRelays();
   };
+  std::function<std::vector<telemetry::AttachmentState>(CallId)> list_attachments = [](CallId) {
+    return std::vector<telemetry::AttachmentState>();
+  };
 };
 
 // Starts the relay's HTTP API (docs/monitoring.md). Destroy it before the threads stop.

@@ -67,7 +67,8 @@ class RelayNode {
                             [this] {
                               const std::lock_guard lock(config_mutex_);
                               return former_relays_;
-                            }});
+                            },
+                            [this](CallId call) { return list_attachments(call); }});
     loop_.add_reader(signals_.get_descriptor(), [this] { handle_signal(); });
     spdlog::info("relay {} (id {}) serves clients on {}", node.name, to_integer(node.id),
                  node.client_address.get_listen_address().to_string());
@@ -92,6 +93,15 @@ class RelayNode {
           telemetry::DropReason::kUnsupportedVersion);
     });
     version_warning_.check_count(now, count);
+  }
+
+  std::vector<telemetry::AttachmentState> list_attachments(CallId call) {
+    std::vector<telemetry::AttachmentState> attachments;
+    pool_->visit_threads([&](RelayThread& thread) {
+      std::ranges::move(thread.get_core().get_attachments().list_members(io::read_clock(), call),
+                        std::back_inserter(attachments));
+    });
+    return attachments;
   }
 
   void handle_signal() {

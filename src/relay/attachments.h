@@ -95,6 +95,7 @@ class Attachments final : private link::EndpointHandler {
   void visit_sessions(const auto& visit) const {
     for (const Attachment& attachment : attachments_) visit(attachment.hop, *attachment.session);
   }
+  std::vector<telemetry::AttachmentState> list_members(TimePoint now, CallId call) const;
   size_t get_count() const { return attachments_.size(); }
   link::Endpoint& get_endpoint() { return endpoint_; }
 

@@ -1,4 +1,4 @@
-// The part of Attachments that answers the directory's questions about silent members.
+// The part of Attachments that answers the questions of the directory and of traces about members.
 #include "auth/attachment_query.h"
 #include "relay/attachments.h"
 
@@ -14,6 +14,18 @@ Bytes Attachments::answer_foreign_datagram(TimePoint now, ByteView datagram) {
       member.silence = std::max<Duration>(now - downlink->session->get_last_receive_time(), 0s);
   }
   return auth::encode_attachment_query(*key, *query);
+}
+
+std::vector<telemetry::AttachmentState> Attachments::list_members(TimePoint now,
+                                                                  CallId call) const {
+  std::vector<telemetry::AttachmentState> members;
+  for (const Attachment& attachment : attachments_) {
+    if (attachment.hop.call != call) continue;
+    const link::Session& session = *attachment.session;
+    members.push_back({attachment.hop.member, session.is_responsive(),
+                       std::max<Duration>(now - session.get_last_receive_time(), 0s)});
+  }
+  return members;
 }
 
 }  // namespace listcast::relay

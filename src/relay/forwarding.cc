@@ -225,6 +225,7 @@ void RelayCore::forward_probe(TimePoint now, const PacketRun& run) {
   const std::optional<telemetry::ReceivedProbe> probe =
       telemetry_.receive_probe(now, get_stream_id(header), run.from, run.packets[0].get_payload());
   if (!probe) return;
+  if (run.from.is_client()) telemetry::RelayTelemetry::note_ingress_probe(*probe, header);
   Network network{*this, now, header};
   const ListSplit split(header.receivers, self_, network, SuspectPolicy::kSwitch, run.from.relay);
   for (const wire::Receiver& receiver : split.get_local()) {

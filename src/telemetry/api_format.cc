@@ -83,6 +83,29 @@ json format_call_ids(const CallSet& calls) {
   return call_ids;
 }
 
+json format_ingress_streams(const std::vector<IngressStream>& streams) {
+  json rows = json::array();
+  for (const IngressStream& stream : streams) {
+    json row = format_stream(stream.stream);
+    row.update({{"age_s", round_to_thousandths(to_seconds(stream.age))},
+                {"kind", stream.is_video ? "video" : "audio"},
+                {"withholds_video", stream.withholds_video},
+                {"receivers", stream.receivers}});
+    rows.push_back(std::move(row));
+  }
+  return rows;
+}
+
+json format_attachments(const std::vector<AttachmentState>& attachments) {
+  json rows = json::array();
+  for (const auto& [member, is_responsive, silence] : attachments) {
+    rows.push_back({{"member", to_integer(member)},
+                    {"responsive", is_responsive},
+                    {"silence_s", round_to_thousandths(to_seconds(silence))}});
+  }
+  return rows;
+}
+
 json make_gateway_link(const json& home_link, const std::string& gateway) {
   const bool is_uplink = home_link.at("type") == "uplink";
   const json& relay = home_link.at("relay");

@@ -28,6 +28,9 @@ nlohmann::json format_loss_count(const LossCount& count);
 
 nlohmann::json format_call_ids(const CallSet& calls);
 
+nlohmann::json format_ingress_streams(const std::vector<IngressStream>& streams);
+nlohmann::json format_attachments(const std::vector<AttachmentState>& attachments);
+
 // Returns the link between `gateway` and the relay of `home_link`, in the same direction.
 nlohmann::json make_gateway_link(const nlohmann::json& home_link, const std::string& gateway);
 

@@ -79,6 +79,10 @@ class Attribution {
   // Whether video for `neighbor` was shed within the loss window.
   bool is_link_congested(TimePoint now, RelayId neighbor) const;
   bool is_link_avoided(RelayId neighbor) const;
+  bool is_link_responsive(RelayId neighbor) const {
+    const auto entry = neighbors_.find(neighbor);
+    return entry == neighbors_.end() || entry->second.is_responsive;
+  }
 
   void copy_calls(CallSet& calls) const { calls_.copy_calls(calls); }
   std::vector<LinkSnapshot> list_links(TimePoint now) const;

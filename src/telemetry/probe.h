@@ -18,6 +18,10 @@ constexpr Duration get_probe_interval(bool is_video) {
   return is_video ? 1s : 2s;
 }
 
+// In the sequence field of a client's probe: the client has video that it sends to nobody. Release
+// 0.5.0 has other uses for the lower bits.
+inline constexpr uint64_t kWithheldVideoFlag = 4;
+
 // The sender has replaced its failed primary relay `from` by `to`, which answered `age` ago.
 struct ClientFailover {
   RelayId from = kNoRelay;

@@ -64,6 +64,7 @@ std::optional<ReceivedProbe> RelayTelemetry::receive_probe(TimePoint now, const 
     path.pending_packet_count = 0;
   }
   path.receivers.clear();
+  path.local_receivers = 0;
   path.blocks.assign(upstream->blocks.begin(), upstream->blocks.begin() + upstream->block_count);
   path.blocks.push_back(measure_stream(probe, from, upstream->branch));
   path.probe_time = now;
@@ -151,13 +152,28 @@ RelayTelemetry::PathHops RelayTelemetry::list_path_hops(TimePoint now, const Str
     hops.push_back({{HopType::kRelay, block.relay}, block.inside_relay, block.inside_relay});
     upstream = Hop::for_relay(block.relay);
   }
+  // A link that drops everything passes no probe that could show it.
+  if (HopMeasurement& inbound = hops[hops.size() - 2]; inbound.hop.type == HopType::kRelayLink) {
+    inbound.is_responsive = attribution_.is_link_responsive(inbound.hop.peer.relay);
+  }
   hops.push_back(attribution_.measure_downlink(now, Hop::for_client(stream.call, receiver)));
   return hops;
 }
 
+void RelayTelemetry::note_ingress_probe(const ReceivedProbe& probe,
+                                        const wire::MediaHeader& header) {
+  for (const wire::Receiver& receiver : header.receivers)
+    probe.path->receivers.push_back(receiver.member);
+  probe.path->is_video = header.media_class == wire::MediaClass::kVideo;
+  probe.path->withholds_video = (header.sequence & kWithheldVideoFlag) != 0;
+}
+
 void RelayTelemetry::consume_probe(const ReceivedProbe& probe, MemberId receiver) {
-  if (probe.path->receivers.size() >= kMaxCallSize) return;
-  probe.path->receivers.push_back(receiver);
+  auto& receivers = probe.path->receivers;
+  const size_t index = std::ranges::find(receivers, receiver) - receivers.begin();
+  if (index >= kMaxCallSize) return;
+  if (index == receivers.size()) receivers.push_back(receiver);
+  probe.path->local_receivers |= 1 << index;
   if (const Hop client = Hop::for_client(probe.stream.call, receiver);
       receivers_.has_report(client)) {
     receivers_.add_path(probe.stream, client,
@@ -322,7 +338,9 @@ std::vector<Trace> RelayTelemetry::list_traces(TimePoint now, CallId call) const
   std::vector<Trace> traces;
   for (const auto& [key, path] : paths_) {
     if (key.first.call != call || now - path->probe_time > kPathTimeout) continue;
-    for (const MemberId receiver : path->receivers) {
+    for (size_t index = 0; index < path->receivers.size(); ++index) {
+      if ((path->local_receivers & 1 << index) == 0) continue;
+      const MemberId receiver = path->receivers[index];
       const PathHops hops = list_path_hops(now, key.first, *path, receiver);
       traces.push_back({key.first,
                         receiver,
@@ -335,6 +353,20 @@ std::vector<Trace> RelayTelemetry::list_traces(TimePoint now, CallId call) const
     return std::tuple(trace.stream, trace.receiver, trace.age);
   });
   return traces;
+}
+
+std::vector<IngressStream> RelayTelemetry::list_ingress_streams(TimePoint now, CallId call) const {
+  std::vector<IngressStream> streams;
+  for (const auto& [key, path] : paths_) {
+    const Duration age = now - path->probe_time;
+    if (key.first.call != call || key.second != kNoRelay || age > kPathTimeout) continue;
+    streams.push_back({key.first,
+                       age,
+                       path->is_video,
+                       path->withholds_video,
+                       {path->receivers.begin(), path->receivers.end()}});
+  }
+  return streams;
 }
 
 }  // namespace listcast::telemetry

@@ -12,6 +12,7 @@
 #include "telemetry/snapshot.h"
 #include "telemetry/stream_path.h"
 #include "telemetry/stream_table.h"
+#include "wire/records.h"
 
 namespace listcast::telemetry {
 
@@ -139,6 +140,8 @@ class RelayTelemetry {
   // Returns the payload for the branch to neighbor `to`, valid until the next call. Queue it with
   // the priority of the probe's class, so that it keeps its position in the stream.
   ByteView extend_probe(const ReceivedProbe& probe, RelayId to);
+  // Takes the header of a probe from a client.
+  static void note_ingress_probe(const ReceivedProbe& probe, const wire::MediaHeader& header);
   // Ends the probe's path at the local attachment of `receiver`. It is not sent to the client.
   void consume_probe(const ReceivedProbe& probe, MemberId receiver);
 
@@ -189,6 +192,8 @@ class RelayTelemetry {
   void copy_calls(CallSet& calls) const;
   // Returns the paths of the call's flows that leave the overlay at this relay.
   std::vector<Trace> list_traces(TimePoint now, CallId call) const;
+  // Returns the call's streams that enter the overlay at this relay.
+  std::vector<IngressStream> list_ingress_streams(TimePoint now, CallId call) const;
 
  private:
   using PathKey = std::pair<StreamId, RelayId>;

@@ -122,7 +122,7 @@ struct HopMeasurement {
   LossCount count;     // Before repair
   LossCount residual;  // After repair
   Duration delay{};
-  // False for a downlink whose client is silent, and so reports no gaps.
+  // False for a link that is silent, and so shows no gaps.
   bool is_responsive = true;
   // The part of a downlink's loss that the relay's queue has dropped.
   uint64_t queue_drop_count = 0;
@@ -144,6 +144,22 @@ inline double compute_path_loss_ratio(const auto& hops, LossCount HopMeasurement
   for (const HopMeasurement& hop : hops) delivery_ratio *= 1 - (hop.*count).get_ratio();
   return 1 - delivery_ratio;
 }
+
+// A stream as its sender's latest probe has reached this relay.
+struct IngressStream {
+  StreamId stream;
+  Duration age{};
+  bool is_video = false;
+  // See kWithheldVideoFlag.
+  bool withholds_video = false;
+  std::vector<MemberId> receivers;
+};
+
+struct AttachmentState {
+  MemberId member{};
+  bool is_responsive = false;
+  Duration silence{};
+};
 
 // Returns the share of the stream's packets that the receiver has missed. Without its own counts,
 // only relays and relay links count, because a home link's counts are of all its streams.

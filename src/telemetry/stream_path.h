@@ -45,9 +45,13 @@ struct StreamPath {
   // Null until two readings have the upstream counters, which an uplink lacks.
   std::unique_ptr<LinkWindows> link;
   LossWindow inside_relay;
-  // The latest probe: its blocks, this relay's last, and the local receivers that it listed.
+  // The latest probe: its blocks, this relay's last, and the receivers that it listed.
   absl::InlinedVector<ProbeBlock, 2> blocks;
   absl::InlinedVector<MemberId, kMaxCallSize> receivers;
+  // Bit i says that it has ended at this relay for receivers[i].
+  uint16_t local_receivers = 0;
+  bool is_video = false;
+  bool withholds_video = false;
 };
 
 }  // namespace listcast::telemetry

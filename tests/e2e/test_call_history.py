@@ -192,16 +192,23 @@ def test_unknown_call_is_an_error_and_an_ended_call_is_not(
         check_failed_hops(cluster, [])
 
     cluster.stop_node("monitor-0")
+    stop_time = time.time()
     with start_load(cluster, 1, "unobserved"):
         cluster.run_command("call", "end", "unobserved-0")
     for name in cluster.read_nodes("relay"):
         cluster.stop_node(name, signal.SIGKILL)
+    start_time = time.time()
     cluster.start_node("monitor-0")
     cluster.wait_until_ready("monitor-0")
     assert "has ended" in cluster.run_command("call", "show", "unobserved-0", exit_code=4).stderr
-    assert cluster.run_json("call", "history", "unobserved-0") == {"events": []}
+    history = cluster.run_json("call", "history", "unobserved-0", exit_code=3)
+    assert history["events"] == []
+    [gap] = history["gaps"]
+    assert gap["started_at"] < stop_time < start_time < gap["ended_at"]
+    until_gap = time.strftime("--until=%Y-%m-%d %H:%M:%S", time.localtime(gap["started_at"]))
+    assert cluster.run_json("call", "history", "unobserved-0", until_gap) == {"events": []}
 
     for name in cluster.read_nodes("directory"):
         cluster.stop_node(name, signal.SIGKILL)
-    cluster.run_command("call", "history", "load-0")
-    cluster.run_command("call", "history", "lod-0", exit_code=3)
+    cluster.run_command("call", "history", "load-0", until_gap)
+    cluster.run_command("call", "history", "lod-0", until_gap, exit_code=3)

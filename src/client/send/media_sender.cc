@@ -192,8 +192,9 @@ uint64_t MediaSender::send_packet(TimePoint now, uint8_t track_id, ByteView payl
     track.probe_time = now + telemetry::get_probe_interval(is_video);
     const auto failover = router_.find_recent_failover(now);
     const Bytes report = failover ? telemetry::encode_client_failover(*failover) : Bytes();
-    router_.send_packet(
-        now, {media_class, true, TrackId{track_id}, track.listed, link::Payload(report)});
+    router_.send_packet(now,
+                        {media_class, true, TrackId{track_id}, track.listed, link::Payload(report),
+                         withholds_video(now) ? telemetry::kWithheldVideoFlag : 0});
   }
   return header.sequence;
 }
@@ -338,6 +339,16 @@ PeerMask MediaSender::find_outdated_peers(uint8_t track_id) const {
 bool MediaSender::is_video_track(uint8_t track_id) const {
   const TrackCatalog::Entry* entry = catalog_.find_track(track_id);
   return entry != nullptr && entry->config.kind == TrackKind::kVideo;
+}
+
+bool MediaSender::withholds_video(TimePoint now) const {
+  bool has_video = false;
+  for (size_t id = 0; id < tracks_.size(); ++id) {
+    if (!is_video_track(id) || !is_active(now, id)) continue;
+    if (tracks_[id].listed != 0) return false;
+    has_video = true;
+  }
+  return has_video;
 }
 
 bool MediaSender::can_send_track(uint8_t track_id) const {

@@ -147,6 +147,8 @@ class MediaSender {
   // Returns the peers that may still know the previous track with this id.
   PeerMask find_outdated_peers(uint8_t track_id) const;
   // A keyframe request waits until both hold.
+  // Whether it has active video, and sends none of it.
+  bool withholds_video(TimePoint now) const;
   bool can_send_track(uint8_t track_id) const;
   bool has_room_for_keyframe(TimePoint now, const Track& track) const;
   bool is_video_track(uint8_t track_id) const;

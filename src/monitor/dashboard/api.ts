@@ -11,6 +11,7 @@ export type Hop =
   | { type: "relay"; relay: string }
   | { type: "all_relay_links"; relay: string }
   | { type: "unknown" }
+  | { type: "directory" }
   | { type: "gateway"; gateway: string }
   | { type: "gateway_link"; from: string; to: string; gateway: string }
   | ({ type: "uplink" | "downlink" | "client_queue"; call_id: string; member: number; identity?: string }
@@ -38,6 +39,9 @@ export interface Event {
   packet_count?: number;
   delay_ms?: number;
   error?: string;
+  failure?: string;
+  shards?: number[];
+  cause?: string;
 }
 
 export interface Verdicts {
@@ -49,6 +53,7 @@ export interface Verdicts {
 
 export interface History {
   events: Event[];
+  gaps?: { started_at: number; ended_at: number }[];
   next_cursor?: string;
   incomplete_reason?: string;
 }
@@ -102,7 +107,7 @@ export interface Sites {
 }
 
 export interface Links {
-  links: (LossCount & { from: string; to: string; state: string; rtt_ms: number })[];
+  links: (LossCount & { from: string; to: string; state: string; responsive: boolean; rtt_ms: number })[];
 }
 
 export interface RelayStatus {
@@ -129,9 +134,33 @@ export interface TraceHop extends LossCount {
   responsive?: boolean;
 }
 
+export interface TraceMember {
+  member: number;
+  identity: string;
+  state: string;
+}
+
+export interface Flow {
+  sender: number;
+  receiver: number;
+  track: number;
+  age_s: number;
+  hops: TraceHop[];
+  receiver_count?: LossCount;
+}
+
+export interface Stream {
+  sender: number;
+  sender_identity: string;
+  track: number | null;
+  kind: string;
+  receivers: TraceMember[];
+}
+
 export interface Trace {
-  call: { members: { id: number; identity: string }[] };
-  flows: { sender: number; sender_identity: string; track: number; hops: TraceHop[] }[];
+  members: TraceMember[];
+  streams: Stream[];
+  flows: Flow[];
   has_telemetry: boolean;
   relay_errors: Record<string, string>;
   gateway_errors: Record<string, string>;

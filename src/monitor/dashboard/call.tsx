@@ -1,7 +1,7 @@
 // The list of calls, and one call: its members, a forwarding tree per stream, and its history.
-import type { Calls, Trace, TraceHop } from "./api.js";
+import type { Calls, Flow, Stream, Trace, TraceHop } from "./api.js";
 import { groupItems } from "./collections.js";
-import { CursorPager, Notice, PAGE_SIZE, Panel, Table } from "./elements.js";
+import { Badge, CursorPager, Notice, PAGE_SIZE, Panel, Table } from "./elements.js";
 import { HistoryPanel } from "./events.js";
 import { formatLoss, formatPercent, formatQuantity } from "./format.js";
 import { QueryResult, useQuery } from "./query.js";
@@ -16,17 +16,38 @@ function describeCount(count: TraceHop): string {
   return count.lost > 0 ? `${formatLoss(count)} (${formatPercent(count.loss_percent)})` : formatLoss(count);
 }
 
-// A path alternates links and nodes. `paths` share their hops before `index`, which is a link.
-function Branches({ paths, index }: { paths: TraceHop[][]; index: number }) {
-  const branches = groupItems(paths, (hops) => JSON.stringify(hops[index]?.hop));
+// Why a member has no path of a stream.
+const RECEIVER_TEXTS: Record<string, string> = {
+  unreachable: "no answer",
+  withheld: "withheld: declined, or no capacity",
+  not_sent: "not sent: another layer, or not subscribed",
+  no_path: "sent, but does not arrive",
+};
+// Spans the interval between two audio probes.
+const MAX_CURRENT_AGE_SECONDS = 2.5;
+
+function Receiver({ identity, flow }: { identity: React.ReactNode; flow: Flow }) {
+  const { receiver_count: count, age_s: age } = flow;
+  return (
+    <span className={`node ${count && count.loss_percent >= 1 ? "loss" : ""}`}>
+      <bdi>{identity}</bdi>
+      {count && <small>missed {formatPercent(count.loss_percent)}</small>}
+      {age > MAX_CURRENT_AGE_SECONDS && <small>as of {age.toFixed(0)} s ago</small>}
+    </span>
+  );
+}
+
+// A path alternates links and nodes. `flows` share their hops before `index`, which is a link.
+function Branches({ flows, index, children }: React.PropsWithChildren<{ flows: Flow[]; index: number }>) {
+  const branches = groupItems(flows, ({ hops }) => JSON.stringify(hops[index]?.hop));
   return (
     <ul>
-      {[...branches].map(([key, branchPaths]) => {
-        const [link, relay] = branchPaths[0].slice(index);
+      {[...branches].map(([key, branchFlows]) => {
+        const [link, relay] = branchFlows[0].hops.slice(index);
         return link && (
           <li key={key}>
             <span className={`edge ${getLossClass(link)}`}>
-              {describeCount(link)}
+              link: {describeCount(link)}
               {link.responsive !== false && (
                 <>
                   {" · "}{link.delay_ms?.toFixed(1)} ms
@@ -40,25 +61,49 @@ function Branches({ paths, index }: { paths: TraceHop[][]; index: number }) {
                   {relay.hop.type === "relay" ? <RelayLink name={relay.hop.relay} /> : relay.hop.gateway}
                   <small>{describeCount(relay)}</small>
                 </span>
-                <Branches paths={branchPaths} index={index + 2} />
+                <Branches flows={branchFlows} index={index + 2} />
               </>
-            ) : <bdi className="node">{"identity" in link.hop && link.hop.identity}</bdi>}
+            ) : <Receiver identity={"identity" in link.hop && link.hop.identity} flow={branchFlows[0]} />}
           </li>
         );
       })}
+      {children}
+    </ul>
+  );
+}
+
+function StreamTree({ stream, flows }: { stream: Stream; flows: Flow[] }) {
+  const { sender_identity: sender, kind, track, receivers } = stream;
+  const label = [kind !== "unknown" && kind, track !== null && `track ${track}`].filter(Boolean).join(", ");
+  return (
+    <ul className="tree scroller" tabIndex={0}>
+      <li>
+        <span className="node"><bdi>{sender}</bdi><small>{label}</small></span>
+        <Branches flows={flows} index={0}>
+          {receivers.filter(({ member }) => !flows.some(({ receiver }) => receiver === member)).map(({ member, identity, state }) => (
+            <li key={member}>
+              <span className={`edge absent ${state === "unreachable" || state === "no_path" ? "loss" : ""}`}>
+                {RECEIVER_TEXTS[state] ?? "path unknown"}
+              </span>
+              <bdi className="node">{identity}</bdi>
+            </li>
+          ))}
+        </Branches>
+      </li>
     </ul>
   );
 }
 
 function Streams({ trace }: { trace: Trace }) {
-  const { call, flows, has_telemetry: hasTelemetry, relay_errors: relayErrors, gateway_errors: gatewayErrors } = trace;
-  const streams = groupItems(flows, (flow) => `${flow.sender} ${flow.track}`);
+  const { members, streams, flows, has_telemetry: hasTelemetry, relay_errors: relayErrors, gateway_errors: gatewayErrors } = trace;
   return (
     <>
       <p id="members">
-        {formatQuantity(call.members.length, "member")}:{" "}
-        {call.members.map(({ id, identity }, index) => (
-          <React.Fragment key={id}>{index > 0 && ", "}<bdi>{identity}</bdi></React.Fragment>
+        {formatQuantity(members.length, "member")}:{" "}
+        {members.map(({ member, identity, state }, index) => (
+          <React.Fragment key={member}>
+            {index > 0 && ", "}<bdi>{identity}</bdi>{state !== "sending" && <>{" "}<Badge state={state} /></>}
+          </React.Fragment>
         ))}
       </p>
       {Object.entries(relayErrors).map(([relay, error]) => (
@@ -68,14 +113,10 @@ function Streams({ trace }: { trace: Trace }) {
         <Notice key={gateway}>The hops of browsers at {gateway} are missing: {error}.</Notice>
       ))}
       {!hasTelemetry && <Notice>The relays measure no paths, because relay.telemetry is off.</Notice>}
-      {hasTelemetry && streams.size === 0 && <p className="muted">No relay that answers carries media of this call.</p>}
-      {[...streams].map(([key, streamFlows]) => (
-        <ul key={key} className="tree scroller" tabIndex={0}>
-          <li>
-            <span className="node"><bdi>{streamFlows[0].sender_identity}</bdi><small>track {streamFlows[0].track}</small></span>
-            <Branches paths={streamFlows.map((flow) => flow.hops)} index={0} />
-          </li>
-        </ul>
+      {hasTelemetry && streams.length === 0 && <p className="muted">No relay that answers carries media of this call.</p>}
+      {streams.map((stream) => (
+        <StreamTree key={`${stream.sender} ${stream.track}`} stream={stream}
+                    flows={flows.filter(({ sender, track }) => sender === stream.sender && track === stream.track)} />
       ))}
     </>
   );
@@ -85,7 +126,7 @@ export function CallView({ name }: { name: string }) {
   const query = useQuery<Trace>("traces", { call: name });
   return (
     <>
-      <Panel title="Now" id="trace" subtitle="each stream’s loss in the last 12 s, and one-way delay">
+      <Panel title="Now" id="trace" subtitle="loss in the last 12 s, and one-way delay; a link’s counts are of all its streams">
         <QueryResult query={query}>{(trace) => <Streams trace={trace} />}</QueryResult>
       </Panel>
       {query.failure?.status !== 400 && <HistoryPanel call={name} />}

@@ -9,12 +9,13 @@ import { CallLink, RelayLink, useRoute } from "./route.js";
 import { Time, TimeRangeForm } from "./time.js";
 
 const MAX_LISTED_CALL_COUNT = 3;
+const MAX_LISTED_GAP_COUNT = 5;
 
 // `summary` replaces the hop in a row that stands for several events.
 export type EventRow = Event & { summary?: string };
 
 function HopName({ hop }: { hop: Hop }) {
-  if (hop.type === "unknown") return <>unknown</>;
+  if (hop.type === "unknown" || hop.type === "directory") return <>{hop.type}</>;
   if (hop.type === "relay_link") {
     return <>link <RelayLink name={hop.from} /> → <RelayLink name={hop.to} /></>;
   }
@@ -30,6 +31,7 @@ function HopName({ hop }: { hop: Hop }) {
 function Evidence({ event }: { event: Event }) {
   const { evidence, flow, flows, recent, backup_relay: backupRelay } = event;
   const packets = formatQuantity(event.packet_count ?? 0, "packet");
+  if (event.shards) return <>{formatQuantity(event.shards.length, "shard")} had no majority · {event.cause}</>;
   if (backupRelay === null) return <>{packets} had no route</>;
   if (backupRelay && !event.packet_count) return <>a sender moved to <RelayLink name={backupRelay} /></>;
   if (backupRelay) return <>{packets} went to <RelayLink name={backupRelay} /></>;
@@ -94,7 +96,7 @@ export function EventTable({ events, emptyText }: { events: EventRow[]; emptyTex
         <Badge state={event.kind} />,
         event.summary ?? <HopName hop={event.hop} />,
         event.loss_percent !== undefined && formatPercent(event.loss_percent),
-        <Evidence event={event} />,
+        <><Evidence event={event} />{event.failure && ` · failure ${event.failure}`}</>,
         <Time seconds={event.started_at} />,
         formatDuration(event.last_seen_at - event.started_at),
         <CallNames calls={event.calls} />,
@@ -135,9 +137,17 @@ export function HistoryPanel({ call }: { call?: string }) {
     <Panel title="History" id="history" subtitle="most recent first">
       <TimeRangeForm />
       <QueryResult query={query}>
-        {({ events, next_cursor: nextCursor, incomplete_reason: incompleteReason }) => (
+        {({ events, gaps = [], next_cursor: nextCursor, incomplete_reason: incompleteReason }) => (
           <>
             {incompleteReason && <Notice>The history may be incomplete: {incompleteReason}.</Notice>}
+            {gaps.length > MAX_LISTED_GAP_COUNT && (
+              <Notice>Unknown: {formatQuantity(gaps.length - MAX_LISTED_GAP_COUNT, "earlier period")} without recording.</Notice>
+            )}
+            {gaps.slice(-MAX_LISTED_GAP_COUNT).reverse().map(({ started_at: start, ended_at: end }) => (
+              <Notice key={start}>
+                Unknown: this monitor was not recording from <Time seconds={start} /> until <Time seconds={end} />.
+              </Notice>
+            ))}
             <EventTable events={events} emptyText={incompleteReason ? "" : "This monitor has recorded nothing in this period."} />
             <CursorPager summary={formatQuantity(events.length, "event")} nextCursor={nextCursor} />
           </>

@@ -91,7 +91,10 @@ function describeSiteLink(total: SiteLink | undefined, lossyCount: number) {
   const faults = counts.filter(([, , count]) => count > 0);
   const parts = [formatQuantity(total.link_count, "link"), ...faults.map(([, adjective, count]) => `${count} ${adjective}`)];
   if (total.unknown_count > 0) parts.push(`${total.unknown_count} without recent data`);
-  parts.push(`${formatLoss(total)} (${formatPercent(total.loss_percent)})`);
+  if (total.sent > 0) {
+    const scope = total.down_count + total.unknown_count > 0 ? " on those that answer" : "";
+    parts.push(`${formatLoss(total)} (${formatPercent(total.loss_percent)})${scope}`);
+  }
   return { state: faults[0]?.[0] ?? "up", count: faults[0]?.[2], text: parts.join(", ") };
 }
 

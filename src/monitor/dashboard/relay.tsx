@@ -22,8 +22,8 @@ export function LinkPanel({ selection }: { selection: Record<string, string | un
                 <Badge state={link.state} />,
                 <RelayLink name={link.from} />,
                 <RelayLink name={link.to} />,
-                `${link.rtt_ms.toFixed(1)} ms`,
-                `${formatPercent(link.loss_percent)} (${formatLoss(link)})`,
+                link.responsive ? `${link.rtt_ms.toFixed(1)} ms` : "unknown",
+                link.responsive ? `${formatPercent(link.loss_percent)} (${formatLoss(link)})` : "no answer",
               ],
             }))}
           />

@@ -76,7 +76,7 @@ TEST(CallResolverTest, FormerMembersWithoutEventsDisplaceNoIdentity) {
   for (const json& event : events) EXPECT_TRUE(event["hop"].contains("identity")) << event;
 }
 
-TEST(CallResolverTest, EventsOfACallWithAFailedLookupAreAGapUntilItIsNamed) {
+TEST(CallResolverTest, CallIsUnknownOnlyIfTheDirectoryHasAnswered) {
   std::atomic<bool> is_available = false;
   admin::AdminServer directory({});
   directory.add_public_route("/v1/call-instances", [&](const admin::HttpRequest&) {
@@ -87,27 +87,16 @@ TEST(CallResolverTest, EventsOfACallWithAFailedLookupAreAGapUntilItIsNamed) {
   const ClusterAccess access = start_directory(directory);
   CallResolver resolver;
   TimePoint now;
-  const auto resolve_event = [&](const char* call_id, double time) {
+  const auto resolve_event = [&](const char* call_id) {
     now += 1min;
     resolver.request_event_calls(
         now, json::array({{{"hop", json::object()},
-                           {"started_at", time},
-                           {"last_seen_at", time},
                            {"calls", json::array({json::object({{"call_id", call_id}})})}}}));
-    resolver.resolve_batch(now, access, [](const json&) {});
+    return resolver.resolve_batch(now, access, [](const json&) {});
   };
-  const auto get_period = [](const std::optional<HistoryGap>& gap) {
-    return gap ? std::pair(gap->started_at, gap->ended_at) : std::pair(0.0, 0.0);
-  };
-
-  resolve_event("07", 100);
-  resolve_event("08", 200);
-  EXPECT_EQ(get_period(resolver.find_unnamed_period()), std::pair(100.0, 200.0));
+  EXPECT_TRUE(resolve_event("07").empty());
   is_available = true;
-  resolve_event("09", 300);
-  EXPECT_EQ(get_period(resolver.find_unnamed_period()), std::pair(200.0, 200.0));
-  EXPECT_FALSE(resolver.remove_idle_calls(now));
-  EXPECT_EQ(get_period(resolver.remove_idle_calls(now + 1h)), std::pair(200.0, 200.0));
+  EXPECT_EQ(resolve_event("08"), std::vector<std::string>{"08"});
 }
 
 TEST(CallNamesTest, LimitEvictsNoCurrentMember) {

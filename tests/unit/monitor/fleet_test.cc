@@ -6,6 +6,7 @@
 
 #include "admin/admin_server.h"
 #include "io/clock.h"
+#include "io/udp_socket.h"
 #include "monitor/fleet_summary.h"
 #include "monitor/wall_clock.h"
 #include "telemetry/published_verdict.h"
@@ -167,6 +168,7 @@ TEST(RemovedRelayTest, CrashAfterTheLastPollIsStoredWithItsCalls) {
   ASSERT_EQ(outages.size(), 1);
   EXPECT_EQ(outages[0]["hop"]["relay"], "crashed");
   EXPECT_EQ(outages[0]["calls"].size(), 1);
+  EXPECT_EQ(outages[0]["failure"], "unconfirmed");
 }
 
 TEST(RemovedRelayTest, StallAfterTheLastPollIsStored) {
@@ -179,6 +181,23 @@ TEST(RemovedRelayTest, StallAfterTheLastPollIsStored) {
   EXPECT_TRUE(std::ranges::any_of(next_fleet.take_events(), [](const json& event) {
     return event["kind"] == "unreachable" && event["calls"].size() == 1;
   }));
+}
+
+TEST(RemovedRelayTest, RefusedPollsOfARelayThatAnswersOnUdpAreNoCrash) {
+  std::optional<FakeRelay> filtered_relay(std::in_place, "filtered", "remaining", "loss");
+  const FakeRelay remaining_relay("remaining", "other", "loss");
+  io::UdpSocket socket(SocketAddress::from_ipv4(0x7f000001, 0));
+  cluster::RelayNode node = filtered_relay->get_node();
+  node.client_address = {socket.get_local_address()};
+  const PeriodicTask responder(0s, 5ms, [&] {
+    for (const ReceivedBatch& batch : socket.receive_batch())
+      socket.send_datagram(batch.source, batch.bytes);
+  });
+  const Fleet fleet({{.relays = {node}}, "token"}, 1h);
+  ASSERT_TRUE(wait_until([&] { return fleet.get_poller("filtered").get_report().is_current; }));
+  filtered_relay.reset();
+  Fleet next_fleet({{.relays = {remaining_relay.get_node()}}, "token"}, 1h, &fleet);
+  for (const json& event : next_fleet.take_events()) EXPECT_EQ(event["calls"], json::array());
 }
 
 TEST(ClientFailoverTest, NamesARelayOnlyIfThatMemberStaysSilentThere) {

@@ -4,8 +4,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include "tests/support/known_issue.h"
-
 namespace listcast::monitor {
 namespace {
 
@@ -115,12 +113,29 @@ json make_outage_page(const char* relay) {
   return make_page({outage, make_relay_row("failover", relay, 99)});
 }
 
-TEST(HistoryMergeTest, KnownIssueRefutedOutageKeepsItsFailover) {
+TEST(HistoryMergeTest, FailoverOfARefutedOutageSaysSo) {
   json page = make_page({});
   page[kAnswerPeriodsField]["r0"] = {50, 129};
-  testing::expect_known_issue([&] {
-    EXPECT_EQ(merge_history_pages({make_outage_page("r0"), page}).at("events"), json::array());
-  });
+  json failover = make_relay_row("failover", "r0", 99);
+  failover["failure"] = "refuted";
+  EXPECT_EQ(merge_history_pages({make_outage_page("r0"), page}).at("events"),
+            json::array({failover}));
+}
+
+TEST(HistoryMergeTest, FailoverDuringAStallIsNotRefuted) {
+  json page = make_page({make_relay_row("slow", "r0", 99)});
+  page[kAnswerPeriodsField]["r0"] = {50, 129};
+  const json events =
+      merge_history_pages({make_page({make_relay_row("failover", "r0", 99)}), page}).at("events");
+  ASSERT_EQ(events.size(), 2);
+  for (const json& event : events) EXPECT_FALSE(event.contains("failure"));
+}
+
+TEST(HistoryMergeTest, NameIsUnknownOnlyIfNoMonitorKnowsIt) {
+  json page = make_page({});
+  page[kNameErrorField] = {{"status", 404}};
+  EXPECT_EQ(merge_history_pages({page, make_page({})}), make_page({}));
+  EXPECT_EQ(merge_history_pages({page, page}), page);
 }
 
 TEST(HistoryMergeTest, MonitorsOnBothSidesOfACutKeepTheirFailovers) {

@@ -6,7 +6,9 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "monitor/directory_outage_log.h"
 #include "monitor/history_store.h"
+#include "monitor/recording_periods.h"
 #include "monitor/wall_clock.h"
 
 namespace listcast::monitor {
@@ -332,20 +334,117 @@ TEST_F(HistoryTest, RestartIgnoresTheEventsThatTheEarlierProcessHasDecided) {
   EXPECT_EQ(History(file, {}).list_events({}), json({events[1], events[2]}));
 }
 
-TEST_F(HistoryTest, GapOfAnUnnamedCallEndsWithItsName) {
+// The process has ended without a chance to store anything else.
+TEST_F(HistoryTest, RowOfAnUnnamedCallMakesQueriesByNameIncompleteUntilItsLookupEnds) {
+  History(file, {}).record_events({make_event(10, 100, 1), make_event(200, 210, 1, "02")});
+  SQLite::Database(file.string(), SQLite::OPEN_READWRITE)
+      .exec("UPDATE unnamed_calls SET added_at = added_at - 5");
   History history(file, {});
-  history.record_events(json::array({make_event(10, 20, 1), make_event(100, 110, 1, "02")}));
-  history.record_gap({10, 20, kUnnamedCallReason});
-  EXPECT_EQ(history.find_gap_reason({}), kUnnamedCallReason);
+  const auto is_complete = [&](double since) {
+    return !history.find_gap_reason({.call_name = "standup", .since = since, .until = since + 50});
+  };
+  EXPECT_EQ(history.list_unnamed_events().size(), 2);
+  EXPECT_FALSE(is_complete(90));
+  EXPECT_TRUE(is_complete(110));
   history.record_calls(json::array({make_call("01", "standup", 1, "alice")}), 30);
-  EXPECT_EQ(history.find_gap_reason({}), std::nullopt);
+  EXPECT_TRUE(is_complete(90));
+  EXPECT_FALSE(is_complete(190));
+  history.record_unknown_calls({"02"});
+  EXPECT_TRUE(is_complete(190));
+  EXPECT_EQ(history.list_unnamed_events(), json::array());
 }
 
-TEST_F(HistoryTest, GapOfAnUnnamedCallHoldsWhileItsEventGoesOn) {
+TEST_F(HistoryTest, FileOfAnEarlierReleaseGetsItsPeriodAndItsUnnamedCalls) {
+  const double now = read_unix_seconds();
+  {
+    History history(file, {});
+    history.record_events(json::array({make_event(now - 90, now - 80, 1)}));
+    history.record_read_positions({{"a", now - 60}});
+    history.record_gap(
+        {now - 90, now - 80, "the monitor could not look up the name of a call in the directory"});
+  }
+  SQLite::Database(file.string(), SQLite::OPEN_READWRITE)
+      .exec("DROP TABLE unnamed_calls; DROP TABLE recording_periods");
+  HistoryStore store(directory, {}, 10ms);
+  EXPECT_EQ(list_recording_gaps(store.list_periods(), now, {0, now}),
+            json::array({{{"started_at", now - 60}, {"ended_at", now}}}));
+  EXPECT_EQ(store.take_unnamed_events().at(0)["calls"][0]["call_id"], "01");
+  EXPECT_TRUE(store.list_events({.call_name = "standup"}).contains("incomplete_reason"));
+  EXPECT_FALSE(store.list_events({}).contains("incomplete_reason"));
+}
+
+TEST_F(HistoryTest, TimeBetweenTwoProcessesIsAGap) {
+  HistoryStore(directory, {}, 10ms).add_events(json::array(), {});
+  const double stopped_at = read_unix_seconds();
+  HistoryStore store(directory, {}, 10ms);
+  store.add_events(json::array(), {});
+  const json gaps =
+      list_recording_gaps(store.list_periods(), stopped_at + 100, {0, stopped_at + 100});
+  ASSERT_EQ(gaps.size(), 1);
+  EXPECT_LE(gaps[0]["started_at"], stopped_at);
+  EXPECT_GE(gaps[0]["ended_at"], stopped_at);
+  EXPECT_LE(gaps[0]["ended_at"], read_unix_seconds());
+}
+
+TEST(RecordingGapTest, IsATimeThatNoMonitorCovers) {
+  const std::vector<Period> periods = {{100, 200}, {300, 400}, {150, 250}, {900, 950}};
+  const auto make_gap = [](double start, double end) {
+    return json{{"started_at", start}, {"ended_at", end}};
+  };
+  EXPECT_EQ(list_recording_gaps(periods, 500, {0, 1000}),
+            json({make_gap(250, 300), make_gap(400, 500)}));
+  EXPECT_EQ(list_recording_gaps(periods, 500, {300, 400}), json::array());
+  EXPECT_EQ(list_recording_gaps({}, 500, {0, 1000}), json::array());
+}
+
+TEST_F(HistoryTest, DirectoryOutageIsARowOfTheCallsOfItsShards) {
+  DirectoryOutageLog log;
   History history(file, {});
-  history.record_events(json::array({make_event(10, 100, 1)}));
-  history.record_gap({10, 20, kUnnamedCallReason});
-  EXPECT_EQ(history.find_gap_reason({}), kUnnamedCallReason);
+  double now = 100;
+  const auto add_samples = [&](int count, const std::set<uint32_t>& shards) {
+    for (; count > 0; --count) {
+      history.record_events(
+          log.add_sample(now++, {.available_count = 1, .blocked_shards = shards}));
+    }
+  };
+  add_samples(5, {1, 2});  // The cluster starts.
+  add_samples(5, {});
+  add_samples(1, {1});
+  add_samples(9, {});
+  ASSERT_EQ(history.list_events({}), json::array());
+  add_samples(10, {1, 2});
+  add_samples(20, {2});
+  add_samples(1, {});
+  const auto list_periods = [&](uint32_t shard) {
+    json periods = json::array();
+    for (const json& event : history.list_events({.call_name = "unknown", .shard = shard})) {
+      periods.push_back({event["started_at"], event["last_seen_at"]});
+    }
+    return periods;
+  };
+  EXPECT_EQ(list_periods(0), json::array());
+  EXPECT_EQ(list_periods(1), json::parse("[[120, 129]]"));
+  EXPECT_EQ(list_periods(2), json::parse("[[130, 149], [120, 129]]"));
+}
+
+TEST(DirectoryOutageLogTest, OutageThatOutlastsTheMonitorsStartIsReportedFromItsFirstSample) {
+  DirectoryOutageLog log;
+  json events;
+  for (int now = 100; now <= 110; ++now) events = log.add_sample(now, {.blocked_shards = {0}});
+  EXPECT_EQ(events.at(0)["started_at"], 100);
+}
+
+TEST_F(HistoryTest, RefutedInferredOutageLosesItsRow) {
+  History history(file, {});
+  json outage = make_event(100, 120, 0);
+  outage.erase("evidence");
+  outage.update({{"kind", "unreachable"},
+                 {"hop", {{"type", "relay"}, {"relay", "a"}}},
+                 {"error", kInferredOutageError}});
+  history.record_events(json::array({outage}));
+  outage[kRefutedField] = true;
+  history.record_events(json::array({outage}));
+  EXPECT_EQ(history.list_events({}), json::array());
 }
 
 TEST_F(HistoryTest, InferredOutageKeepsTheStoredCause) {
