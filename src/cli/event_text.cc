@@ -87,7 +87,7 @@ std::string describe_evidence(const json& event) {
 }  // namespace
 
 std::string describe_hop(const json& hop) {
-  const std::string type = hop.at("type");
+  std::string type = hop.at("type");
   if (type == "unknown" || type == "directory") return type;
   if (hop.contains("from")) {
     return fmt::format("link {} -> {}", get_text(hop, "from"), get_text(hop, "to"));
