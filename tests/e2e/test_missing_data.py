@@ -63,7 +63,7 @@ def test_trace_shows_every_member_with_its_state(
     cluster = make_cluster(site_count=2, relays_per_site=1, replica_count=1)
     with UdpProxy(cluster, "peer", [destination]) as proxy:
         cluster.start_all()
-        with (start_load(cluster, 1) as load, start_dashboard_browser("chromium", tmp_path) as page):
+        with start_load(cluster, 1) as load, start_dashboard_browser("chromium", tmp_path) as page:
             listener = listcast.Client(load.context, cluster.create_token(CALL, "listener"),
                                        site="site-0")
             listener.join().wait()
