@@ -25,3 +25,6 @@ datagrams whenever it was offered a large one.
 **Cost.** At most 25 full-sized datagrams per second and relay (300 kbit/s), while a link is lossy or avoided.
 
 **Limit.** The probes use the link's control session. If only another thread carries the link's media, they start once the link is avoided.
+
+**A regression, found afterwards.** In `shared-links.json`, a bottleneck that four links share lost datagrams for 3 s in a row, and links were avoided in seeds 2 and 6.
+Three of six seeds then failed a check, against one in release 0.5.0. A link that has had a queue of over 20 ms in those seconds is now kept. The gaps above are unchanged.

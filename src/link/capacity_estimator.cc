@@ -9,8 +9,6 @@
 namespace listcast::link {
 namespace {
 
-// Above the scheduling delays of two busy hosts, and below the queue of a shallow shaper.
-constexpr Duration kStandingQueueDelay = 20ms;
 // Fewer datagrams in an interval show no rate, and cause no queue.
 constexpr uint64_t kMinDatagramCount = 16;
 // Less loss than this is left to repair.

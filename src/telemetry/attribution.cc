@@ -207,11 +207,13 @@ void Attribution::sample_neighbor(TimePoint now, RelayId relay, const LinkSample
       increment.queue_drop_count;
   neighbor.inbound_total += increment.inbound;
   neighbor.is_responsive = is_responsive;
-  neighbor.avoidance.update_state(now, neighbor.meter.get_outbound().raw, neighbor.shedding);
   if (is_responsive) {
-    delay_meter_.add_link_delay(neighbor.rtt_baseline.add_sample(
-        std::min(sample.statistics.smoothed_rtt, sample.statistics.latest_rtt)));
+    const Duration queue_delay = neighbor.rtt_baseline.add_sample(
+        std::min(sample.statistics.smoothed_rtt, sample.statistics.latest_rtt));
+    delay_meter_.add_link_delay(queue_delay);
+    neighbor.avoidance.add_queue_delay(now, queue_delay);
   }
+  neighbor.avoidance.update_state(now, neighbor.meter.get_outbound().raw, neighbor.shedding);
 
   const PathHop hop{HopType::kRelayLink, relay_, Hop::for_relay(relay)};
   const LinkLoss& loss = neighbor.meter.get_inbound();

@@ -1,5 +1,7 @@
 #include "telemetry/link_avoidance.h"
 
+#include "link/capacity_estimator.h"
+
 namespace listcast::telemetry {
 namespace {
 
@@ -26,6 +28,10 @@ bool is_continuously_lossy(TimePoint now, const LossWindow& outbound) {
 
 }  // namespace
 
+void LinkAvoidance::add_queue_delay(TimePoint now, Duration queue_delay) {
+  if (queue_delay > link::CapacityEstimator::kStandingQueueDelay) queue_time_ = now;
+}
+
 bool LinkAvoidance::is_persistently_lossy(TimePoint now, const LossWindow& outbound,
                                           const LossWindow& shedding) {
   const LossCount sum = outbound.get_sum(now);
@@ -34,10 +40,11 @@ bool LinkAvoidance::is_persistently_lossy(TimePoint now, const LossWindow& outbo
     return false;
   }
   if (!lossy_since_) lossy_since_ = now;
-  // The traffic of a congested link would congest the detour, and return. Such a link stops losing
-  // datagrams once the excess is shed. One that drops all large datagrams loses at any rate.
+  // The traffic of a congested link would congest the detour, and return. Such a link has a
+  // queue, or stops losing datagrams once the excess is shed. One that drops all large datagrams
+  // has no queue, and loses at any rate.
   if (!is_avoided_ && shedding.get_sum(now).lost > sum.lost)
-    return is_continuously_lossy(now, outbound);
+    return now - kSevereLossDuration > queue_time_ && is_continuously_lossy(now, outbound);
   const double recent_ratio = outbound.get_sum(now, kRecentSeconds).get_ratio();
   const Duration duration = now - *lossy_since_;
   return (recent_ratio >= kModerateLossRatio && duration >= kModerateLossDuration) ||

@@ -6,7 +6,7 @@ namespace listcast::telemetry {
 namespace {
 
 // Returns the time until a link that sheds more than it loses is avoided, or nothing within 30 s.
-std::optional<Duration> run_shedding_link(Duration loss_interval) {
+std::optional<Duration> run_shedding_link(Duration loss_interval, Duration queue_delay = 0s) {
   LinkAvoidance avoidance;
   LossWindow outbound;
   LossWindow shedding;
@@ -14,6 +14,7 @@ std::optional<Duration> run_shedding_link(Duration loss_interval) {
     const TimePoint now = TimePoint(1h) + time;
     outbound.add(now, 200, time % loss_interval == 0s ? 100 : 0);
     shedding.add(now, 1000, 800);
+    avoidance.add_queue_delay(now, queue_delay);
     avoidance.update_state(now, outbound, shedding);
     if (avoidance.is_avoided()) return time;
   }
@@ -26,6 +27,11 @@ TEST(LinkAvoidanceTest, AvoidsALinkWhoseLossContinuesAlthoughItSheds) {
 
 TEST(LinkAvoidanceTest, KeepsALinkWhoseLossPausesWhenItSheds) {
   EXPECT_EQ(run_shedding_link(/*loss_interval=*/2s), std::nullopt);
+}
+
+TEST(LinkAvoidanceTest, KeepsALinkThatShedsAndLosesBehindAQueue) {
+  EXPECT_EQ(run_shedding_link(/*loss_interval=*/kSampleInterval, /*queue_delay=*/50ms),
+            std::nullopt);
 }
 
 }  // namespace
