@@ -28,6 +28,9 @@ Silence proves a dead direction only if the peer must have sent something. Runs 
 The first rule guessed the peer's timer, which restarts at every datagram that it hears and uses its own round-trip estimate (up to 1 s after a lossy handshake). The keepalive makes the pause a bound instead.
 In one of the 400 runs the lossy direction's session never failed for 1 s, so it had no `unreachable` verdict.
 
+An independent tester still saw the clean direction listed on real processes, behind a UDP proxy: in 9 of 12 runs when repeated. Notices were sent to, and accepted from, only the advertised address, while the session
+had another. They now use the session's address too: 0 of 12 runs (`OneWayOutageBehindANatDoesNotListTheCleanDirection`).
+
 **Rejected.** One row without a direction: a 0.5.0 monitor needs `from`, and a row with `from` and a flag still reads as a dead direction.
 Only raising the threshold for home links: a link that is dead for 1.5 s must have a row. It now gets one when the gaps show.
 

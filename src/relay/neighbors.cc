@@ -154,6 +154,7 @@ link::Session& Neighbors::connect_session(TimePoint now, RelayId neighbor, uint8
 void Neighbors::close_link(TimePoint now, RelayId neighbor) {
   link::Session*& session = peers_[to_integer(neighbor)].session;
   if (session != nullptr) endpoint_.close(now, *std::exchange(session, nullptr));
+  peers_[to_integer(neighbor)].session_address = {};
   reset_data_sessions(neighbor);
 }
 
@@ -197,6 +198,7 @@ void Neighbors::handle_established(TimePoint now, link::Session& session) {
   Peer& peer = peers_[to_integer(neighbor)];
   if (peer.session != &session) close_link(now, neighbor);
   peer = {.session = &session, .idle_interval = get_idle_interval(routes_)};
+  peer.session_address = session.get_peer_address();
   set_idle_interval(now, session, peer.idle_interval);
   session.set_tag(to_integer(neighbor));
   LinkState& link = routes_.modify_link(neighbor);

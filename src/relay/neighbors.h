@@ -121,6 +121,8 @@ class Neighbors final : private link::EndpointHandler {
     // The neighbor has reported a suspect, and until then hears of failed links at once.
     TimePoint subscription_end;
     OutageNotices outage_notices;
+    // Of the latest control session. Behind a NAT or a proxy, it is not the advertised one.
+    SocketAddress session_address;
   };
 
   std::optional<Key> find_handshake_key(TimePoint now, ByteView credential) override;

@@ -30,14 +30,20 @@ void Neighbors::send_outage_notice(TimePoint now, const LinkState& link) {
   const Duration interval = telemetry::get_outage_notice_interval(now - notices.start_time);
   notices.send_time = now + interval - telemetry::kSampleInterval / 2;
   notices.answer_count = std::exchange(notices.is_answered, false) ? notices.answer_count + 1 : 0;
-  endpoint_.send_outage_notice(get_peer_address(link.neighbor), /*is_answer=*/false);
+  const SocketAddress address = get_peer_address(link.neighbor);
+  endpoint_.send_outage_notice(address, /*is_answer=*/false);
+  if (const SocketAddress& session_address = peers_[to_integer(link.neighbor)].session_address;
+      session_address.port != 0 && session_address != address) {
+    endpoint_.send_outage_notice(session_address, /*is_answer=*/false);
+  }
 }
 
 void Neighbors::handle_outage_notice(TimePoint now, const SocketAddress& source, bool is_answer) {
   if (!has_control_sessions()) return;
   for (const LinkState& link : routes_.get_links()) {
-    if (get_peer_address(link.neighbor) != source) continue;
-    OutageNotices& notices = peers_[to_integer(link.neighbor)].outage_notices;
+    Peer& peer = peers_[to_integer(link.neighbor)];
+    if (get_peer_address(link.neighbor) != source && peer.session_address != source) continue;
+    OutageNotices& notices = peer.outage_notices;
     if (is_answer) {
       notices.is_answered = true;
       continue;
