@@ -38,6 +38,20 @@ DropIndex::DropIndex(const RunModel& model) : model_(model) {
       drops_[{HopKind::kRelay, 0, sample.relay}].discard_time.add(interval);
     }
   }
+  add_starvation_discards();
+}
+
+// Repairs and second paths hide what a starved relay discards from every flow, and so does any
+// other drop on the path. The kernel shows the cause, and the relay's own counters the drop.
+void DropIndex::add_starvation_discards() {
+  std::map<std::string, IntervalSet> claimed_times;
+  for (const auto& verdict : model_.get_history().get_events<history::DiscardVerdict>())
+    claimed_times[verdict.relay].add({verdict.time_ns - kBlameMemoryNs, verdict.time_ns});
+  for (const auto& starvation : model_.get_history().get_events<history::Starvation>()) {
+    const Interval interval{starvation.from_ns, starvation.time_ns};
+    if (claimed_times[starvation.relay].overlaps(interval))
+      drops_[{HopKind::kRelay, 0, starvation.relay}].discard_time.add(interval);
+  }
 }
 
 const DropIndex::HopDrops& DropIndex::get_drops(const Hop& hop) const {

@@ -51,10 +51,12 @@ class DropIndex {
     IntervalSet drop_time;
     IntervalSet media_drop_time;
     IntervalSet heavy_drop_time;
-    // When a relay's own counters rose while its CPU was capped. Only has_certain_drop uses it.
+    // When a relay's own counters rose while it was capped or starved. Only has_certain_drop uses
+    // it.
     IntervalSet discard_time;
   };
 
+  void add_starvation_discards();
   const HopDrops& get_drops(const history::Hop& hop) const;
 
   const RunModel& model_;

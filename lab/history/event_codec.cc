@@ -44,7 +44,9 @@ constexpr std::string_view kEventNames[] = {"node",
                                             "stall",
                                             "discard_sample",
                                             "capacity_verdict",
-                                            "gateway_use"};
+                                            "gateway_use",
+                                            "starvation",
+                                            "discard_verdict"};
 static_assert(std::size(kEventNames) == std::variant_size_v<Event>);
 
 size_t find_name(const nlohmann::json& value, std::span<const std::string_view> names) {
@@ -105,6 +107,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BottleneckSample, time_ns, fault, offered_byt
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ObservedLoss, time_ns, from_ns, hops)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stall, time_ns, from_ns, machine)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DiscardSample, time_ns, from_ns, relay, discarded_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Starvation, time_ns, from_ns, relay, wait_ns)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DiscardVerdict, time_ns, relay)
 
 namespace {
 

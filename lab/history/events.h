@@ -251,6 +251,21 @@ struct DiscardSample {
   uint64_t discarded_count = 0;
 };
 
+// The kernel kept the runnable threads of a relay waiting for a CPU for `wait_ns`, at least a tenth
+// of the time from from_ns to time_ns.
+struct Starvation {
+  int64_t time_ns = 0;
+  int64_t from_ns = 0;
+  std::string relay;
+  int64_t wait_ns = 0;
+};
+
+// The monitor listed a loss verdict on `relay` whose evidence has shed or expired packets.
+struct DiscardVerdict {
+  int64_t time_ns = 0;
+  std::string relay;
+};
+
 // Over a tenth of the events of a machine's emulators were late from from_ns to time_ns.
 struct Stall {
   int64_t time_ns = 0;
@@ -271,10 +286,11 @@ struct RunError {
   std::string message;
 };
 
-using Event = std::variant<Node, Call, Participant, Incarnation, Request, Outcome, Roster, Removal,
-                           FinalCall, AppliedFault, RelayUse, HopSample, CpuSample, Verdict,
-                           VerdictPoll, HistoryRow, HistoryRead, DirectoryLoad, Validity, RunError,
-                           KeyframeRequest, Mute, SharedLink, ClientLoad, BottleneckSample,
-                           ObservedLoss, Stall, DiscardSample, CapacityVerdict, GatewayUse>;
+using Event =
+    std::variant<Node, Call, Participant, Incarnation, Request, Outcome, Roster, Removal, FinalCall,
+                 AppliedFault, RelayUse, HopSample, CpuSample, Verdict, VerdictPoll, HistoryRow,
+                 HistoryRead, DirectoryLoad, Validity, RunError, KeyframeRequest, Mute, SharedLink,
+                 ClientLoad, BottleneckSample, ObservedLoss, Stall, DiscardSample, CapacityVerdict,
+                 GatewayUse, Starvation, DiscardVerdict>;
 
 }  // namespace listcast::lab::history

@@ -38,6 +38,7 @@ class Node {
 
   // These return nothing while no process exists.
   virtual std::optional<Duration> read_cpu_time() const { return {}; }
+  virtual std::optional<Duration> read_cpu_wait_time() const { return {}; }
   virtual std::optional<size_t> read_resident_bytes() const { return {}; }
 };
 

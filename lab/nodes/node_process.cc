@@ -145,6 +145,11 @@ std::optional<Duration> NodeProcess::read_cpu_time() const {
   return read_process_cpu_time(process_->get_pid());
 }
 
+std::optional<Duration> NodeProcess::read_cpu_wait_time() const {
+  if (!process_) return {};
+  return read_process_cpu_wait_time(process_->get_pid());
+}
+
 std::optional<size_t> NodeProcess::read_resident_bytes() const {
   if (!process_) return {};
   return io::read_resident_bytes(process_->get_pid());

@@ -46,6 +46,7 @@ class NodeProcess final : public Node {
   // Returns a description, once, if the process has exited although nothing killed it.
   std::optional<std::string> detect_crash();
   std::optional<Duration> read_cpu_time() const override;
+  std::optional<Duration> read_cpu_wait_time() const override;
   std::optional<size_t> read_resident_bytes() const override;
 
  private:

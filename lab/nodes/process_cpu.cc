@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <csignal>
 #include <ctime>
+#include <filesystem>
+#include <fstream>
 
 #include "io/clock.h"
 
@@ -51,6 +53,19 @@ Duration read_process_cpu_time(pid_t pid) {
   timespec time{};
   if (clock_getcpuclockid(pid, &clock) != 0 || clock_gettime(clock, &time) != 0) return {};
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+Duration read_process_cpu_wait_time(pid_t pid) {
+  Duration wait_time{};
+  std::error_code error;
+  for (std::filesystem::directory_iterator task("/proc/" + std::to_string(pid) + "/task", error);
+       task != std::filesystem::directory_iterator(); task.increment(error)) {
+    int64_t run_ns = 0;
+    int64_t wait_ns = 0;
+    std::ifstream(task->path() / "schedstat") >> run_ns >> wait_ns;
+    wait_time += Duration(wait_ns);
+  }
+  return wait_time;
 }
 
 CpuThrottle::CpuThrottle(pid_t pid, double core_count)

@@ -61,6 +61,9 @@ void VerdictPoller::poll_verdicts() {
       } else {
         events_.record_event(history::Verdict{time_ns, hop, verdict.kind == kLoss});
       }
+      if (verdict.kind == kLoss && hop.kind == history::HopKind::kRelay &&
+          verdict.discarded_count > 0)
+        events_.record_event(history::DiscardVerdict{time_ns, hop.from});
     }
     events_.flush_events();
   } catch (const std::exception& error) {

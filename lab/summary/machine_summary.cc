@@ -103,7 +103,8 @@ MachineSummary summarize_history(const Scenario& scenario, size_t machine, const
   }
   if (machine == 0) copy_events<history::Node, history::AppliedFault>(history, events);
   copy_events<history::Validity, history::RunError, history::Stall, history::BottleneckSample,
-              history::DiscardSample>(history, events);
+              history::DiscardSample, history::Starvation, history::DiscardVerdict>(history,
+                                                                                    events);
   add_loads(history, &history::DirectoryLoad::request_count, events);
   add_loads(history, &history::ClientLoad::datagram_count, events);
   thin_events<history::CpuSample>(

@@ -9,6 +9,8 @@ constexpr size_t kRecentSampleCount = 2 / TrafficSampler::kIntervalS + 1;
 constexpr size_t kSamplesPerDropSample = 1 / TrafficSampler::kIntervalS;
 // Fewer media datagrams than this in 2 s are handshakes and probes; one audio stream has 100.
 constexpr uint32_t kMinActiveLinkLoad = 20;
+// A relay sheds video after a shorter wait than this share of a second.
+constexpr double kMinStarvationRatio = 0.1;
 
 }  // namespace
 
@@ -24,6 +26,7 @@ TrafficSampler::TrafficSampler(const Platform& platform, const ClusterLayout& la
       link_totals_(layout.server_count * layout.server_count),
       socket_drop_counts_(layout.server_count),
       server_loads_(layout.server_count),
+      relay_wait_times_(layout.relay_count),
       drop_sample_time_(platform_.read_clock()) {}
 
 void TrafficSampler::take_sample() {
@@ -61,6 +64,7 @@ void TrafficSampler::take_sample() {
   if (sample_count_++ % kSamplesPerDropSample != 0) return;
   record_link_drops(now);
   record_socket_drops(now);
+  record_starvation(now);
   drop_sample_time_ = now;
 }
 
@@ -108,6 +112,19 @@ void TrafficSampler::record_socket_drops(TimePoint now) {
                                             {history::HopKind::kRelay, 0, node.name},
                                             std::max<uint64_t>(packet_count, dropped_count),
                                             dropped_count});
+  }
+}
+
+void TrafficSampler::record_starvation(TimePoint now) {
+  for (EndpointIndex relay = 0; relay < layout_.relay_count; ++relay) {
+    const Node* process = cluster_.find_process(relay);
+    const std::optional<Duration> total = process ? process->read_cpu_wait_time() : std::nullopt;
+    const std::optional<Duration> previous_total = std::exchange(relay_wait_times_[relay], total);
+    if (!total || !previous_total) continue;
+    const Duration wait_time = *total - *previous_total;
+    if (wait_time < (now - drop_sample_time_) * kMinStarvationRatio) continue;
+    events_.record_event(history::Starvation{to_event_time(now), to_event_time(drop_sample_time_),
+                                             layout_.nodes[relay].name, wait_time.count()});
   }
 }
 

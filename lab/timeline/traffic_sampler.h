@@ -49,6 +49,7 @@ class TrafficSampler final : public TrafficView {
 
   void record_link_drops(TimePoint now);
   void record_socket_drops(TimePoint now);
+  void record_starvation(TimePoint now);
 
   const Platform& platform_;
   const ClusterLayout& layout_;
@@ -62,6 +63,7 @@ class TrafficSampler final : public TrafficView {
   std::vector<LinkTotals> link_totals_;
   std::vector<uint64_t> socket_drop_counts_;
   std::vector<uint32_t> server_loads_;
+  std::vector<std::optional<Duration>> relay_wait_times_;
   TimePoint drop_sample_time_;
 };
 

@@ -34,7 +34,9 @@ std::vector<PublishedVerdict> parse_verdicts(const nlohmann::json& response) {
   for (const nlohmann::json& verdict : response.at("verdicts")) {
     verdicts.push_back({parse_hop(verdict.at("hop")),
                         parse_enumerator<VerdictKind>(kVerdictKindNames, verdict.at("kind")),
-                        verdict.value("loss_percent", 0.0)});
+                        verdict.value("loss_percent", 0.0),
+                        verdict.value("/evidence/drops/overload"_json_pointer, uint64_t{0}) +
+                            verdict.value("/evidence/drops/expired"_json_pointer, uint64_t{0})});
   }
   return verdicts;
 }

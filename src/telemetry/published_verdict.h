@@ -24,6 +24,8 @@ struct PublishedHop {
 struct PublishedVerdict : PublishedHop {
   VerdictKind kind = VerdictKind::kLoss;
   double loss_percent = 0;
+  // The packets of its evidence that a relay has shed or found expired.
+  uint64_t discarded_count = 0;
 };
 
 // Parses the `hop` of an event. Throws if it is malformed.

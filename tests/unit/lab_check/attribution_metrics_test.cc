@@ -168,6 +168,25 @@ TEST_F(AttributionMetricsTest, CountsVerdictOnCappedRelayUnlessItsCountersRoseUn
   EXPECT_EQ(measure_metric(kFalseBlameCount), 0);
 }
 
+TEST_F(AttributionMetricsTest, CountsVerdictOnRelayUnlessItWasStarvedAndCitesDiscards) {
+  const auto add_starvation = [&](const std::string& name, int64_t from_s) {
+    events.add_event(
+        history::Starvation{(from_s + 1) * kSecond, from_s * kSecond, name, kSecond / 2});
+  };
+  add_verdict(25, relay);
+  events.add_event(history::DiscardVerdict{25 * kSecond, "r1"});
+  add_starvation("r0", 23);
+  add_starvation("r1", 2);
+  add_starvation("r1", 26);
+  EXPECT_EQ(measure_metric(kFalseBlameCount), 1);
+  add_starvation("r1", 23);
+  EXPECT_EQ(measure_metric(kFalseBlameCount), 0);
+  // Starvation alone is no drop, and excuses no link either.
+  add_verdict(25, {HopKind::kRelay, 0, "r0"});
+  add_verdict(25, link);
+  EXPECT_EQ(measure_metric(kFalseBlameCount), 2);
+}
+
 TEST_F(AttributionMetricsTest, CountsVerdictWithoutRecentDrop) {
   add_drops(link, 0, 2, 1);
   add_verdict(21, link);
