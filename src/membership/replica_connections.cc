@@ -442,8 +442,10 @@ void ReplicaConnections::run_timer(TimePoint now, size_t rank) {
     return send_poll(now, rank);
   }
   const Duration interval = get_retry_interval(now);
-  connection.deadline =
-      std::min(now + random_.draw_duration(interval * 5 / 6, interval), draw_poll_time(now));
+  // After its backoff, a failed replica gets no more retries than a healthy one gets polls.
+  connection.deadline = interval < kPollInterval
+                            ? now + random_.draw_duration(interval * 5 / 6, interval)
+                            : draw_poll_time(now);
   review_time_ = now;
   if (std::exchange(connection.state, State::kFailed) == State::kConnecting) {
     return listener_.handle_connection_change(now);
