@@ -94,6 +94,44 @@ TEST_F(ExpiryTest, MemberThatReachesOnlyAMinorityReportsToItsPeers) {
   EXPECT_THAT(read_identities(get_node(0)), ElementsAre("alice", "bob"));
 }
 
+TEST_F(ExpiryTest, MemberThatOneReplicaWithAMajorityHearsStaysWithoutReportsToItsPeers) {
+  start_cluster(5);
+  join("alice");
+  TestClient& bob = join("bob");
+  // The replica of rank 2 hears bob, and keeps a majority with ranks 3 and 4.
+  const auto is_cut = [&](const SocketAddress& first, const SocketAddress& second) {
+    return first == nodes[get_node(2)].peer_port->address &&
+           (second == nodes[get_node(0)].peer_port->address ||
+            second == nodes[get_node(1)].peer_port->address);
+  };
+  for (int phase = 0; phase < 3; ++phase) {
+    const bool cuts_outgoing = phase != 1;
+    const bool cuts_incoming = phase != 0;
+    should_drop = [&](const Datagram& datagram) {
+      if (datagram.source == bob.port->address)
+        return datagram.destination != get_client_address(2);
+      return (cuts_outgoing && is_cut(datagram.source, datagram.destination)) ||
+             (cuts_incoming && is_cut(datagram.destination, datagram.source));
+    };
+    run_for(5min);
+    should_drop = nullptr;
+    run_for(30s);
+    ASSERT_THAT(read_identities(get_node(3)), ElementsAre("alice", "bob")) << phase;
+  }
+}
+
+TEST_F(ExpiryTest, LossOfOneReplicaCausesNoReportsToPeers) {
+  start_cluster(5);
+  std::vector<TestClient*> members;
+  for (int index = 0; index < 20; ++index)
+    members.push_back(&join("alice", "call" + std::to_string(index)));
+  run_for(1min);
+  kill_node(0);
+  const TimePoint kill_time = network.now;
+  run_for(2min);
+  for (const TestClient* member : members) EXPECT_LT(member->peer_report_time, kill_time);
+}
+
 TEST_F(ExpiryTest, CutBetweenTwoReplicasRemovesOnlyAMemberThatNeitherHears) {
   start_cluster();
   join("alice");
