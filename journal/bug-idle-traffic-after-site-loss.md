@@ -71,3 +71,35 @@ The guess that 70% of the calls and of the churn would fit was wrong. On real pr
 | Leave out the acknowledgements of control messages | They are 2 of the 5 datagrams, and also show an idle client that its relay works. |
 
 All three fixes stay. The excess is about one datagram per client and second for 15 s. It matters where one machine hosts all 200,000 clients and 620 nodes.
+
+## The reductions
+
+1. A member reports to its peers only if no replica with a majority answers. That replica's majority intersects the one of any expiry, and the common replica forwards the
+   presence query, which removes the objection in the table above. `ExpiryTest` cuts the two replicas in each direction.
+2. Without tracks, a client restores two relays at once and the third after 30 to 60 s, or when a track starts. It announces the loss and the replacement of the third together.
+3. An answer of any relay rules out a NAT rebinding, so each relay's check takes the turn of one keepalive (`KeepaliveScheduler`). `IdleClientSendsLessThanOneDatagramPerSecond` now passes, with five members.
+   Each further member still adds 0.04 datagrams per second. Keepalives and pinholes of such a client no longer run the whole state update.
+
+Simulated with 4,975 clients, 4 relays per site, a fortieth of the churn and the site's loss and restart, one seed. The changes were not measured separately, and 0.5.0 differs in other ways too.
+
+| Datagrams per second over the run | 0.5.0 | With 1 to 3 |
+|---|---|---|
+| Load generator | 17,330 | 15,323 |
+| Node proxy | 7,189 | 6,688 |
+
+| Tried and removed | Result |
+|---|---|
+| Prefetching an idle client's state before each event, and a compact timer heap | Measured side by side with about 10,000 clients on a busy machine, once: 0.40 against 0.41 cores. That is no gain for a new method in `ClientCore`. |
+| No rate estimation for the relay sessions of a client without tracks | Not measured by itself. It changes the estimates with which a later track starts. |
+
+Two tests failed on the way:
+
+- `PausedMemberWithANewAddressLearnsWithinTwoSecondsOfRegainingTheDirectory`. After a long pause a standby could reconnect first, and only the primary's handshake made the client compare its
+  address. Several phases of a sweep took 11 to 12 s. A standby that had seen the same address now counts too, and 54 phases took at most 1.4 s.
+- `ThreeMegabitUplinkCarriesFullVideoToElevenReceivers` had an audio delay of 123 ms at p99, against a limit of 100, although the scheduler only ran between the join and the first track, and sent nothing.
+  The test is marginal: 2 of 40 seeds failed before, and 3 with the scheduler. The scheduler now starts 5 s after the join, which leaves such calls as they were. **The marginal delay is not fixed.**
+
+## Retries in an outage of the directory
+
+`OutageOfTheDirectoryCausesNoRetryStorm` counted 595 datagrams against a limit of 580, twice the usual rate. A client retries five failed replicas where it polls three healthy ones, which is a factor of 1.67.
+But its retry interval was the minimum of two random times, about 13 s instead of the polls' 15 (computed). After the backoff it is now drawn like a poll's.

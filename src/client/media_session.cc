@@ -190,11 +190,16 @@ void MediaSession::handle_timeout(TimePoint now) {
     receiver_.handle_timeout(now, primary ? primary->get_pending_repair_time() : kNever);
   }
   if (sender_.handle_timeout(now)) request_update(now);
+  if (now >= direct_sessions_.get_pinhole_deadline()) {
+    // An update refreshes them too, and would be most of a dormant client's work.
+    attachments_.is_dormant(now) ? direct_sessions_.refresh_pinholes(now) : request_update(now);
+  }
   if (now >= std::min({update_time_, attachments_.get_next_deadline(),
                        direct_sessions_.get_next_deadline()})) {
     update_state(now);
   }
   if (std::exchange(has_unreported_update_, false)) report_events();
+  attachments_.send_due_keepalive(now);
   control_.handle_timeout(now, endpoint_.get_local_delay());
   if (now >= receiver_.get_report_time()) receiver_.report_loss(now, attachments_);
   flush_sessions(now);
@@ -207,6 +212,7 @@ void MediaSession::flush_sessions(TimePoint now) {
 TimePoint MediaSession::get_next_deadline() const {
   if (has_unreported_update_) return TimePoint{};
   return std::min({update_time_, endpoint_.get_next_deadline(), attachments_.get_next_deadline(),
+                   attachments_.get_keepalive_deadline(), direct_sessions_.get_pinhole_deadline(),
                    direct_sessions_.get_next_deadline(), receiver_.get_next_deadline(),
                    receiver_.get_report_deadline(), sender_.get_next_deadline(),
                    control_.get_next_deadline()});
@@ -246,10 +252,12 @@ void MediaSession::handle_established(TimePoint now, link::Session& session) {
       control_.handle_direct_session(now, *member);
     return;
   }
+  // A pause of this process can outlast the session and its NAT mapping without a failed path. The
+  // first standby to reconnect can then become the primary.
+  if (session.get_statistics().epoch > 1 && attachments_.has_reported_address(session))
+    locator_publisher_.invalidate_address();
   attachments_.handle_established(now, session);
   if (&session != attachments_.get_primary_session()) return;
-  // A pause of this process can outlast the session and its NAT mapping without a failed path.
-  if (session.get_statistics().epoch > 1) locator_publisher_.invalidate_address();
   for (Peer& peer : peers_.list_peers()) peer.channel.restart_retransmission(now);
 }
 
@@ -412,7 +420,7 @@ void MediaSession::update_state(TimePoint now) {
   if (!member_) return;
   const ClientSettings& settings = dependencies_.settings;
   attachments_.follow_peers(now, peers_);
-  attachments_.set_has_tracks(has_track(/*includes_muted=*/true));
+  attachments_.set_has_tracks(now, has_track(/*includes_muted=*/true));
   const ReplayRequest replay = attachments_.update_attachments(now);
   dependencies_.is_directory_changed |=
       locator_publisher_.update_locators(now, *member_, !has_track(/*includes_muted=*/true));

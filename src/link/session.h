@@ -85,6 +85,11 @@ class Session {
   void forget_pauses() { liveness_.forget_pauses(); }
   // Sends one feedback frame at the next handle_timeout, without asking for an answer.
   void send_feedback(TimePoint now);
+  // Sends the check of an idle session before its interval has passed.
+  void request_answer(TimePoint now) {
+    liveness_.request_acknowledgement();
+    send_feedback(now);
+  }
   // Replaces EndpointOptions::idle_interval for this session. The initiator's value is at most the
   // responder's.
   void set_idle_interval(TimePoint now, Duration interval);

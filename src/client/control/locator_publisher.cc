@@ -82,6 +82,11 @@ bool LocatorPublisher::publish_changes(TimePoint now, const membership::Member& 
   }
   locators.version = locators_.version;
   const TimePoint publication_time = std::exchange(publication_time_, kNever);
+  // Without tracks, the peers learn of a failed third relay together with its replacement.
+  if (has_no_tracks && locators.relays[2] == kNoRelay &&
+      std::ranges::count(locators.relays, locators_.relays[2]) == 0) {
+    locators.relays[2] = locators_.relays[2];
+  }
   if (locators == locators_) return false;
   // A failure changes the locators several times. The peers get only the result while they can
   // still reach this member, nobody can send, and no reply is due, which would go to the old

@@ -113,8 +113,14 @@ void AttachmentSet::set_directory_round_trip(TimePoint now, Duration round_trip_
   schedule_update(now);
 }
 
+void AttachmentSet::set_has_tracks(TimePoint now, bool has_tracks) {
+  if (has_tracks && now < get_third_relay_time(now)) schedule_update(now);
+  has_tracks_ = has_tracks;
+}
+
 void AttachmentSet::close_sessions(TimePoint now) {
   for (RelayPath& path : paths_) close_path(now, path);
+  keepalives_.stop_schedule();
 }
 
 void AttachmentSet::handle_established(TimePoint now, link::Session& session) {
@@ -161,6 +167,7 @@ void AttachmentSet::handle_answer(TimePoint now, link::Session& session,
     answering.mark_slow(now);
   }
   compare_with_backup(now);
+  if (keepalives_.is_running()) update_keepalives(now);
 }
 
 void AttachmentSet::compare_silent_paths(TimePoint now, const link::Session& session,
@@ -184,6 +191,13 @@ void AttachmentSet::handle_status(TimePoint now, link::Session& session,
   schedule_update(now);
 }
 
+bool AttachmentSet::has_reported_address(const link::Session& session) const {
+  if (&session == get_primary_session()) return true;
+  const auto path = std::ranges::find(paths_, &session, &RelayPath::find_session);
+  return path->find_status() &&
+         path->find_status()->reflexive_address == locators_.reflexive_address;
+}
+
 void AttachmentSet::probe_idle_primary(TimePoint now) {
   const link::Session* session = get_primary_session();
   if (session != nullptr && !session->is_active(now)) probe_path(now, get_path(*session));
@@ -205,6 +219,8 @@ ReplayRequest AttachmentSet::update_attachments(TimePoint now) {
   const Duration local_delay = std::max(now - next_deadline_, endpoint_.get_local_delay());
   for (RelayPath& path : paths_)
     path.advance_time(now, std::min(local_delay, kTiming.convergence_time));
+  scheduler_start_time_ = std::min(scheduler_start_time_, now + kTiming.hold_down_time);
+  if (is_dormant(now)) probe_beside_overdue_relay(now);
   follow_move_request(now);
 
   const RelayPath& media_path = get_path(plan_.media_relay);
@@ -219,10 +235,11 @@ ReplayRequest AttachmentSet::update_attachments(TimePoint now) {
         std::min(replay_start_time_,
                  media_path.get_unconfirmed_time() - (is_isolated ? kTiming.max_round_trip : 0ns));
     // All standbys are probed at once, so a failed site costs one timeout, not one per relay.
-    probe_all_relays(now);
+    if (!is_dormant(now) || is_isolated) probe_all_relays(now);
   }
   update_sessions(now);
   next_deadline_ = has_resumed_sending(now) ? duplication_end_time_ : kNever;
+  if (const TimePoint time = get_third_relay_time(now); time > now) schedule_update(time);
   const PathPolicy policy{plan_.relays, has_resumed_sending(now) || always_duplicates_audio(),
                           is_primary_unconfirmed_, now < get_stall_recovery_time()};
   return apply_plan(now, select_paths(summarize_paths(now), policy));
@@ -428,7 +445,15 @@ std::vector<PathSummary> AttachmentSet::summarize_paths(TimePoint now) {
 }
 
 void AttachmentSet::update_sessions(TimePoint now) {
-  const std::vector<RelayId> required_relays = list_required_relays(summarize_paths(now));
+  std::vector<RelayId> required_relays = list_required_relays(summarize_paths(now));
+  if (now < get_third_relay_time(now) &&
+      get_path(required_relays.back()).find_session() == nullptr &&
+      std::ranges::count_if(required_relays, [&](RelayId relay) {
+        const RelayPath& path = get_path(relay);
+        return !path.is_down() && path.get_service() < Service::kSlow;
+      }) == std::ssize(plan_.relays)) {
+    required_relays.pop_back();
+  }
   for (const RelayId relay : retained_relays_) {
     if (has_relay() && topology_->find_relay(relay) != nullptr) connect_path(now, get_path(relay));
   }
@@ -447,6 +472,33 @@ void AttachmentSet::update_sessions(TimePoint now) {
       close_path(now, path);
     }
   }
+}
+
+// A dormant client's checks are seconds apart. The answers of the other relays end the retries of
+// an overdue one, and the loss of a site changes the locators only once.
+void AttachmentSet::probe_beside_overdue_relay(TimePoint now) {
+  const auto overdue = std::ranges::find_if(paths_, [&](const RelayPath& path) {
+    return path.get_reachability() >= Reachability::kSuspect && !path.is_down();
+  });
+  if (overdue == paths_.end() || now < dormant_probe_time_ + kTiming.convergence_time) return;
+  dormant_probe_time_ = now;
+  for (RelayPath& path : paths_) {
+    if (path.get_reachability() != Reachability::kResponsive) continue;
+    // Another site is unlikely to have failed too, and a probe is repeated before its answer.
+    path.get_site() == overdue->get_site() ? probe_path(now, path)
+                                           : path.find_session()->request_answer(now);
+  }
+}
+
+// A dormant client that has two relays first retries a failed one, so a short outage of a site
+// costs neither handshakes nor announcements in the sites around it.
+TimePoint AttachmentSet::get_third_relay_time(TimePoint now) const {
+  TimePoint time = TimePoint::min();
+  for (const RelayPath& path : paths_) {
+    if (is_dormant(now) && path.is_down())
+      time = std::max(time, path.get_down_time() + get_idle_retry_interval());
+  }
+  return time;
 }
 
 // The primary has reported this process's silence, and needs two round trips to retract that.
@@ -545,10 +597,23 @@ ReplayRequest AttachmentSet::apply_plan(TimePoint now, const PathPlan& plan) {
     if (relay == plan.candidate_relay && path.get_reachability() == Reachability::kResponsive)
       probe_path(now, path);
     session->set_idle_interval(now, select_idle_interval(now, path));
-    session->set_retries_slowly(now, path.is_down() && has_standbys() && is_dormant(now));
-    session->set_keepalive_interval(now, relay == plan.relays[0] ? get_keepalive_interval() : 0ns);
+    session->set_retries_slowly(now, path.is_down() && has_backup() && is_dormant(now));
+    session->set_keepalive_interval(now, relay == plan.relays[0] && !uses_keepalive_scheduler(now)
+                                             ? get_keepalive_interval()
+                                             : 0ns);
+  }
+  if (is_dormant(now) && now < scheduler_start_time_) schedule_update(scheduler_start_time_);
+  if (uses_keepalive_scheduler(now) && has_relay()) {
+    update_keepalives(now);
+  } else {
+    keepalives_.stop_schedule();
   }
   return replay;
+}
+
+void AttachmentSet::update_keepalives(TimePoint now) {
+  if (get_primary_session() == nullptr) return keepalives_.stop_schedule();
+  keepalives_.update_schedule(now, get_primary(), paths_, get_keepalive_interval());
 }
 
 // After a NAT rebinding nothing reaches a client until it sends. It then needs one round trip to
@@ -572,12 +637,9 @@ Duration AttachmentSet::select_idle_interval(TimePoint now, const RelayPath& pat
   if (relay == plan_.relays[0] && !is_dormant(now)) return kTiming.keepalive_interval;
   if (&path == &paths_.front() && !has_relay() && is_dormant(now)) return get_keepalive_interval();
   // Without the directory, a change can arrive only through a relay.
-  if (!is_idle(now) || (path.is_down() && (has_tracks_ || (has_relay() && !has_standbys()))) ||
+  if (!is_idle(now) || (path.is_down() && (has_tracks_ || (has_relay() && !has_backup()))) ||
       (!has_relay() && directory_round_trip_ == link::kMaxRtt))
     return kTiming.standby_check_interval;
-  // The check of the primary replaces a keepalive.
-  if (relay == plan_.relays[0] && !path.is_down())
-    return kTiming.pinhole_interval - kTiming.pinhole_interval % get_keepalive_interval();
   return path.is_down() && std::ranges::count(plan_.relays, relay) == 0 ? get_idle_retry_interval()
                                                                         : kTiming.pinhole_interval;
 }

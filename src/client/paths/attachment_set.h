@@ -5,6 +5,7 @@
 
 #include "auth/ticket.h"
 #include "client/common/peer.h"
+#include "client/paths/keepalive_scheduler.h"
 #include "client/paths/relay_path.h"
 #include "client/paths/slow_relay_detector.h"
 #include "link/endpoint.h"
@@ -54,7 +55,7 @@ class AttachmentSet {
   // attached. Returns false if none is.
   bool set_saved_relays(TimePoint now, const std::array<RelayId, 3>& relays);
   // Whether any member of the call has a track, muted or not.
-  void set_has_tracks(bool has_tracks) { has_tracks_ = has_tracks; }
+  void set_has_tracks(TimePoint now, bool has_tracks);
   void close_sessions(TimePoint now);
 
   void handle_established(TimePoint now, link::Session& session);
@@ -79,7 +80,14 @@ class AttachmentSet {
   void follow_peers(TimePoint now, const PeerTable& peers);
   ReplayRequest update_attachments(TimePoint now);
   TimePoint get_next_deadline() const { return next_deadline_; }
+  // The keepalives of a dormant client have their own timer, because they need no update.
+  void send_due_keepalive(TimePoint now) {
+    if (now >= get_keepalive_deadline()) update_keepalives(now);
+  }
+  TimePoint get_keepalive_deadline() const { return keepalives_.get_next_deadline(); }
 
+  // Whether `session` is the primary's, or its relay last saw this client at the same address.
+  bool has_reported_address(const link::Session& session) const;
   const membership::Locators& get_locators() const { return locators_; }
   const cluster::ClusterConfig& get_cluster() const { return topology_->get_config(); }
   const PathPlan& get_plan() const { return plan_; }
@@ -114,6 +122,8 @@ class AttachmentSet {
   bool is_idle(TimePoint now) const {
     return !has_media_ && now >= last_send_time_ + kTiming.convergence_time;
   }
+  // Whether nobody can unmute either.
+  bool is_dormant(TimePoint now) const { return is_idle(now) && !has_tracks_; }
   Duration get_keepalive_interval() const;
   uint64_t get_failover_count() const { return failover_count_; }
   std::optional<telemetry::ClientFailover> find_recent_failover(TimePoint now) const;
@@ -126,10 +136,14 @@ class AttachmentSet {
   void connect_path(TimePoint now, RelayPath& path);
   void close_path(TimePoint now, RelayPath& path);
   void probe_path(TimePoint now, RelayPath& path);
-  bool has_standbys() const { return has_relay() && plan_.relays.back() != kNoRelay; }
-  // Whether nobody can unmute either, so that a relay that has been replaced is retried rarely.
-  bool is_dormant(TimePoint now) const { return is_idle(now) && !has_tracks_; }
+  bool has_backup() const { return has_relay() && plan_.relays[1] != kNoRelay; }
+  void probe_beside_overdue_relay(TimePoint now);
+  bool uses_keepalive_scheduler(TimePoint now) const {
+    return is_dormant(now) && now >= scheduler_start_time_;
+  }
+  void update_keepalives(TimePoint now);
   Duration get_idle_retry_interval() const;
+  TimePoint get_third_relay_time(TimePoint now) const;
   Duration select_idle_interval(TimePoint now, const RelayPath& path) const;
   void send_denied_senders(TimePoint now, link::Session& session) const;
   void compare_with_backup(TimePoint now);
@@ -166,6 +180,9 @@ class AttachmentSet {
   TimePoint pin_end_time_;
   PathPlan plan_;
   membership::Locators locators_;
+  KeepaliveScheduler keepalives_;
+  // A track usually follows the join, and no check is due before this time.
+  TimePoint scheduler_start_time_ = kNever;
   SlowRelayDetector slow_relay_detector_;
   bool is_primary_unconfirmed_ = false;
   bool is_measuring_backup_ = false;
@@ -185,6 +202,7 @@ class AttachmentSet {
   Duration outage_duration_{};
   Duration directory_round_trip_ = kTiming.max_round_trip;
   TimePoint duplication_end_time_;
+  TimePoint dormant_probe_time_ = TimePoint::min();
   bool has_tracks_ = false;
   TimePoint last_send_time_ = TimePoint::min();
   TimePoint next_deadline_ = kNever;

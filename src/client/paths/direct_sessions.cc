@@ -129,7 +129,9 @@ void DirectSessions::expire_pinholes() {
 }
 
 void DirectSessions::update_sessions(TimePoint now, bool needs_sessions, bool has_tracks) {
-  next_deadline_ = kNever;
+  next_deadline_ = pinhole_deadline_ = kNever;
+  // A call without tracks refreshes less often, but still within a mapping timeout of 30 s.
+  pinhole_interval_ = has_tracks ? kTiming.pinhole_interval : kTiming.pinhole_interval * 5 / 2;
   for (RemovedPeer& peer : removed_peers_) {
     // An initiated session would otherwise reconnect after the removed member has closed it.
     if (peer.session && (now >= peer.close_time || !peer.session->is_established()))
@@ -144,7 +146,7 @@ void DirectSessions::update_sessions(TimePoint now, bool needs_sessions, bool ha
     } else if (const std::optional<SocketAddress> address = select_address(now, peer, is_needed)) {
       update_session(now, peer, *address, is_needed);
       if (needs_sessions && has_tracks) expedite_handshake(now, peer);
-      refresh_pinhole(now, paths_[peer.slot], *address, has_tracks);
+      refresh_pinhole(now, paths_[peer.slot], *address);
     }
   }
 }
@@ -334,17 +336,21 @@ void DirectSessions::open_session(TimePoint now, Peer& peer, const SocketAddress
       Opening{now + kTiming.answer_margin / link::kAttemptCount, link::kAttemptCount};
 }
 
-void DirectSessions::refresh_pinhole(TimePoint now, DirectPath& path, const SocketAddress& address,
-                                     bool has_tracks) {
-  // A call without tracks refreshes less often, but still within a mapping timeout of 30 s.
-  const Duration interval =
-      has_tracks ? kTiming.pinhole_interval : kTiming.pinhole_interval * 5 / 2;
-  if (path.pinhole_address != address || now >= path.punch_time + interval) {
+void DirectSessions::refresh_pinholes(TimePoint now) {
+  pinhole_deadline_ = kNever;
+  for (DirectPath& path : paths_) {
+    if (path.pinhole_address) refresh_pinhole(now, path, *path.pinhole_address);
+  }
+}
+
+void DirectSessions::refresh_pinhole(TimePoint now, DirectPath& path,
+                                     const SocketAddress& address) {
+  if (path.pinhole_address != address || now >= path.punch_time + pinhole_interval_) {
     sink_.send_datagram(address, kPunchDatagram);
     path.pinhole_address = address;
     path.punch_time = now;
   }
-  next_deadline_ = std::min(next_deadline_, path.punch_time + interval);
+  pinhole_deadline_ = std::min(pinhole_deadline_, path.punch_time + pinhole_interval_);
 }
 
 }  // namespace listcast::client

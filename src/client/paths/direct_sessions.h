@@ -45,6 +45,9 @@ class DirectSessions {
   // `needs_sessions`: this member reaches no relay, or probably will not.
   void update_sessions(TimePoint now, bool needs_sessions, bool has_tracks);
   TimePoint get_next_deadline() const { return next_deadline_; }
+  // Keeps this member's NAT open to the addresses that update_sessions has selected.
+  void refresh_pinholes(TimePoint now);
+  TimePoint get_pinhole_deadline() const { return pinhole_deadline_; }
 
  private:
   struct [[gnu::packed]] Credential {
@@ -107,8 +110,7 @@ class DirectSessions {
   void update_session(TimePoint now, Peer& peer, const SocketAddress& address, bool is_needed);
   void expedite_handshake(TimePoint now, Peer& peer);
   void open_session(TimePoint now, Peer& peer, const SocketAddress& address);
-  void refresh_pinhole(TimePoint now, DirectPath& path, const SocketAddress& address,
-                       bool has_tracks);
+  void refresh_pinhole(TimePoint now, DirectPath& path, const SocketAddress& address);
 
   const crypto::KeyPair& key_pair_;
   PeerTable& peers_;
@@ -125,6 +127,8 @@ class DirectSessions {
   // As the peers see this member.
   bool uses_ipv4_ = false;
   bool has_alternate_address_ = false;
+  Duration pinhole_interval_{};
+  TimePoint pinhole_deadline_ = kNever;
   TimePoint next_deadline_ = kNever;
 };
 

@@ -72,6 +72,7 @@ class RelayPath {
   Duration get_response_time() const { return response_time_; }
   // Whether the relay reports that it has lately been behind its socket.
   bool is_backlogged() const { return is_backlogged_; }
+  TimePoint get_down_time() const { return down_time_; }
   Duration get_outage_duration() const { return outage_duration_; }
   // What was sent to the relay from this time on may not have been forwarded.
   TimePoint get_unconfirmed_time() const;

@@ -232,6 +232,25 @@ TEST_P(FailoverTest, IdleMembersSendLittleMoreAfterASiteLossAndMeetAJoiner) {
   expect_no_loss(1s);
 }
 
+TEST_P(FailoverTest, MemberWithoutTracksReplacesItsThirdRelayLateUnlessATrackStarts) {
+  add_participants(2, 1);
+  join_all();
+  run_for(20s);
+  const auto get_third_relay = [&] { return participants_[0].core.get_relays().remote; };
+  for (const bool starts_track : {false, true}) {
+    const auto failed_relay = get_third_relay();
+    kill_relay(get_relay(failed_relay));
+    run_for(20s);
+    EXPECT_FALSE(get_third_relay().has_value());
+    if (starts_track) participants_[1].start_media({});
+    run_for(starts_track ? 1s : 55s);
+    ASSERT_TRUE(get_third_relay().has_value()) << starts_track;
+    EXPECT_NE(get_third_relay(), failed_relay);
+    start_relay(get_relay(failed_relay));
+    run_for(90s);
+  }
+}
+
 TEST_P(FailoverTest, SilentMembersReturnAfterALongOutage) {
   add_participants(2, 1);
   join_all();

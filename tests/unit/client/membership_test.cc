@@ -423,7 +423,7 @@ TEST_P(MembershipTest, IdleClientSendsLessThanOneDatagramPerSecond) {
   EXPECT_EQ(punch_count, 4 * 4);
   const size_t total_count = participants_[0].port.datagram_count - datagram_count;
   EXPECT_LT(total_count - punch_count, 90);
-  testing::expect_known_issue([&] { EXPECT_LT(total_count, 100); });
+  EXPECT_LT(total_count, 100);
   EXPECT_THAT(participants_[0].core.get_roster().members, SizeIs(5));
 }
 
