@@ -27,4 +27,7 @@ datagrams whenever it was offered a large one.
 **Limit.** The probes use the link's control session. If only another thread carries the link's media, they start once the link is avoided.
 
 **A regression, found afterwards.** In `shared-links.json`, a bottleneck that four links share lost datagrams for 3 s in a row, and links were avoided in seeds 2 and 6.
-Three of six seeds then failed a check, against one in release 0.5.0. A link that has had a queue of over 20 ms in those seconds is now kept. The gaps above are unchanged.
+A link that has had a queue of over 20 ms in those seconds is now kept: no link is avoided in seeds 1 to 6, and the gaps above are unchanged. One run on real processes had a gap of 4.3 s.
+
+**Wrong guess.** Seeds 2, 5 and 6 of that scenario each fail one check (0.9989 of the frames, and audio delays of 176 and 186 ms at p99), against only seed 6 (249 ms) in release 0.5.0.
+I took the avoided links for the cause, but the values stayed the same without them. Whether the probes or other changes of timing cause this is not known.
