@@ -238,6 +238,10 @@ def test_monitor_that_polls_no_relay_reports_no_clean_history(
 ) -> None:
     cluster = make_cluster(site_count=1, relays_per_site=1, replica_count=1)
     cluster.start_all()
+    # A relay that refused the last poll before its start would count as failed.
+    node_count = len(cluster.read_nodes("relay")) + len(cluster.read_nodes("gateway"))
+    wait_until(
+        lambda: cluster.fetch_json("monitor-0", "/v1/verdicts")["polled_node_count"] == node_count)
     with start_load(cluster, 1, sites=["site-0", "site-0"], has_backups=False):
         host = cluster.read_nodes()[RELAY]["admin_address"].split(":")[0]
         namespace.run_command(

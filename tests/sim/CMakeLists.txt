@@ -21,21 +21,14 @@ endforeach()
 # A downlink's drop from before a pause is reported after it.
 add_test(NAME sim.seed_930719 COMMAND listcast-sim --seed 930719)
 add_test(NAME sim.seed_930669 COMMAND listcast-sim --seed 930669)
-# A known issue (README.md) of rate control on narrow uplinks.
-add_test(NAME sim.seed_6030894 COMMAND listcast-sim --seed 6030894 --expect-failure C5)
 # MTU probes, jitter, random loss, a false fall and the end of a fallback have exceeded an uplink.
 foreach(seed 5388 11384 6018690 6022103 6031515 6032252)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})
 endforeach()
-# A known issue (README.md): extra traffic after a disturbance.
-add_test(NAME sim.seed_6013214 COMMAND listcast-sim --seed 6013214 --expect-failure Q5)
-add_test(NAME sim.seed_6008352 COMMAND listcast-sim --seed 6008352)
-# Known issues (README.md): video gaps after a delay step and a cut, late loss, and a second move.
-add_test(NAME sim.seed_7005576 COMMAND listcast-sim --seed 7005576 --expect-failure P5)
-add_test(NAME sim.seed_7060523 COMMAND listcast-sim --seed 7060523 --expect-failure site)
-add_test(NAME sim.seed_7023803 COMMAND listcast-sim --seed 7023803 --expect-failure Q5)
-add_test(NAME sim.seed_7096146 COMMAND listcast-sim --seed 7096146 --expect-failure P8)
-add_test(NAME sim.seed_7031182 COMMAND listcast-sim --seed 7031182 --expect-failure Q4)
+# Excess traffic, video gaps, late loss and a second move have failed these seeds.
+foreach(seed 6008352 6013214 6030894 7005576 7023803 7031182 7060523 7096146)
+  add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})
+endforeach()
 # Behind a policer, a sender joins again during a fallback, or its relays return.
 foreach(seed 1852 2853 1204151 1204403)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})

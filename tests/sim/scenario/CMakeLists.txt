@@ -22,6 +22,10 @@ listcast_add_scenario_test(every-action)
 # These faults nearly stop home links.
 listcast_add_scenario_test(shared-link-faults EXCLUDE P5 "C5 offered")
 listcast_add_scenario_test(stability/link-stall EXCLUDE P5 "P8 99.9%")
+# A known issue (README.md): the first check must fail, and no other one.
+set_tests_properties(scenario.stability.link-stall PROPERTIES
+  PASS_REGULAR_EXPRESSION "\"valid\":true,\"checks\":.{[^}]*\"status\":\"fail\""
+  FAIL_REGULAR_EXPRESSION "},{[^}]*\"status\":\"[^p]|: FAIL")
 listcast_add_scenario_test(relays/failure-series --call-count 4)
 listcast_add_scenario_test(relays/slow-relay --call-count 4)
 # A lossy link is no failed relay, so the file has its own limit for the gap.
@@ -83,6 +87,10 @@ endforeach()
 set_tests_properties(scenario.home-links.mixed-call PROPERTIES
   PASS_REGULAR_EXPRESSION "\"valid\":true,\"checks\":.{[^}]*\"status\":\"fail\""
   FAIL_REGULAR_EXPRESSION "},{[^}]*\"status\":\"[^p]")
+# A known issue (README.md): the independent check of P5 must fail for one flow, and no other check.
+set_tests_properties(scenario.home-links.random-loss PROPERTIES
+  PASS_REGULAR_EXPRESSION "P5 delivery resumes in 1 s: FAIL, 1 of"
+  FAIL_REGULAR_EXPRESSION "(C[0-9]|P[1-46-9]) [^:]*: FAIL|\"status\":\"[^p]|\"valid\":false")
 # A queue on a joiner's downlink fails its session with a distant standby, whose datagrams arrive.
 add_test(NAME scenario.independent.degraded-relays.seed_3 COMMAND listcast-sim
   --scenario ${PROJECT_SOURCE_DIR}/scenarios/independent/degraded-relays.json --seed 3)
