@@ -1,4 +1,5 @@
 // The events for the webhook: each saved change is reported at least once, and always alike.
+#include "tests/support/known_issue.h"
 #include "tests/unit/directory/restore_fixture.h"
 
 namespace listcast::directory {
@@ -219,6 +220,38 @@ TEST_F(EventsTest, JoinWhoseDateIsUnknownEndsWithBothBoundsOfItsDuration) {
   check_joins_during_outages(100ms, /*keeps_replica_isolated=*/true, /*has_exact_dates=*/false);
 }
 
+TEST_F(EventsTest, KnownIssueRestartOfTheCopyingReplicaLosesADurationBound) {
+  start_cluster();
+  const size_t proposer_index = get_node(0);
+  const size_t copying_index = get_node(1);
+  const auto has_stored_join = [&](size_t index) {
+    const auto& entries = nodes[index].disk.entries;
+    return entries.contains("call/call") &&
+           entries.at("call/call").find("alice") != std::string::npos;
+  };
+  TestClient& alice = start_join(make_token("alice"));
+  // The prepare has finished, and the accept reaches no peer.
+  run_for(45ms);
+  for (const TestNode& node : nodes) isolate_host(node.peer_port);
+  run_for(100ms);
+  kill_node(proposer_index);
+  start_node(proposer_index);
+  alice.core->leave(network.now);
+  run_for(26s);
+  ASSERT_TRUE(has_stored_join(proposer_index));
+  ASSERT_FALSE(has_stored_join(copying_index));
+  heal_network();
+  isolate_host(nodes[get_node(2)].peer_port);
+  const int64_t recovery_ms = get_wall_time().time_since_epoch() / 1ms;
+  ASSERT_TRUE(wait_until([&] { return has_stored_join(copying_index); }, 5s));
+  kill_node(copying_index);
+  start_node(copying_index);
+  run_for(10s);
+  ASSERT_THAT(list_ends(), ElementsAre("alice left", "call left"));
+  const CallEvent& left = std::next(events.begin())->second;
+  testing::expect_known_issue([&] { EXPECT_GE(left.start_ms.value_or(0), recovery_ms); });
+}
+
 TEST_F(EventsTest, SavedJoinKeepsItsTimeAfterItsVotersRestart) {
   start_cluster();
   for (const bool erases_disk : {false, true}) {
@@ -306,6 +339,24 @@ TEST_F(EventsTest, KeptMemberGetsALeaveOnlyIfItIsHeardAfterTheRestore) {
   run_for(1s);
   EXPECT_THAT(list_ends(), ElementsAre("bob left", "eve left", "carol left", "eve lost",
                                        "dave left", "bob lost", "alice left", "call left"));
+}
+
+TEST_F(EventsTest, KnownIssueKeptMemberThatMissedItsRemovalGetsASecondLeave) {
+  start_cluster();
+  join("alice");
+  TestClient& bob = join("bob");
+  const Backup backup = take_backup();
+  isolate_host(bob.port);
+  ASSERT_TRUE(wait_until([&] { return !list_ends().empty(); }, 3min));
+  ASSERT_THAT(list_ends(), ElementsAre("bob left"));
+  restore_backup(backup, /*keeps_members=*/true);
+  ASSERT_FALSE(bob.removal);
+  heal_network();
+  run_for(20s);
+  leave(bob);
+  run_for(1s);
+  testing::expect_known_issue(
+      [&] { EXPECT_THAT(list_ends(), ::testing::Contains("bob left").Times(1)); });
 }
 
 TEST_F(EventsTest, RecoveryOfSingleReplicasChangesNoEventIdOrMemberId) {

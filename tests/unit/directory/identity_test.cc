@@ -1,5 +1,6 @@
 // Kicks, limits and joins from several hosts, which all apply to an identity.
 #include "directory/replication.pb.h"
+#include "tests/support/known_issue.h"
 #include "tests/unit/directory/test_directory.h"
 
 namespace listcast::directory {
@@ -214,6 +215,22 @@ TEST_F(IdentityTest, NoUnusedTokenOutlastsAKick) {
   EXPECT_EQ(try_join(longest_token), RefusalReason::kExpiredToken);
   EXPECT_EQ(try_join(overlong_token), RefusalReason::kInvalidToken);
   EXPECT_EQ(try_join(make_token_without_issue_time("eve", 1min)), RefusalReason::kNone);
+}
+
+TEST_F(IdentityTest, KnownIssueUnusedOverlongTokenWithoutIssueTimeOutlastsAKick) {
+  start_cluster(1);
+  set_max_token_lifetime(5min);
+  const std::string token = make_token_without_issue_time("eve", 10min);
+  kick_non_member("eve");
+  // The token's remaining lifetime is now within the limit.
+  run_for(350s);
+  change_call();
+  ASSERT_EQ(try_join(token), RefusalReason::kInvalidToken);
+  // The revocation expires before the token.
+  run_for(15s);
+  change_call();
+  const RefusalReason reason = try_join(token);
+  testing::expect_known_issue([&] { EXPECT_NE(reason, RefusalReason::kNone); });
 }
 
 TEST_F(IdentityTest, RaisedTokenLifetimeExtendsEarlierKicks) {
