@@ -123,6 +123,7 @@ TEST_F(ExpiryTest, MemberThatOneReplicaWithAMajorityHearsStaysWithoutReportsToIt
 TEST_F(ExpiryTest, LossOfOneReplicaCausesNoReportsToPeers) {
   start_cluster(5);
   std::vector<TestClient*> members;
+  members.reserve(20);
   for (int index = 0; index < 20; ++index)
     members.push_back(&join("alice", "call" + std::to_string(index)));
   run_for(1min);
