@@ -35,4 +35,7 @@ use about a third of a core each, and 15 browsers per gateway passed in one of t
 (the limit is 2 ms; the load generator was late in two). Each of the 19 gateways has a CPU of its own, which leaves 13 for everything else.
 Their figures: added delay 15 to 17 ms at p99, first media 0.7 s, a gap of 0.24 to 0.34 s after the relay's failure, and **1.59 to 1.66 s
 after the gateway's, against a limit of 1 s**. One run missed the delivery checks before the faults (0.967 for the first percentile of flows).
-`participants_per_server_core` was cut from the captured output.
+
+**`participants_per_server_core` is 36.0** (414 on 11.5 cores, 9.9 of them the gateways'), from a valid run of the scenario's first 21 s without its faults.
+A second such run gave 35.3 and was invalid (2.3 ms late). In a third, `listcast-lab` aborted on an out-of-range vector index while the
+participants joined. The cause is unknown.
