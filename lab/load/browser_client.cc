@@ -122,7 +122,7 @@ class BrowserClient::Stay final : private browser::SessionListener {
 
   void handle_packet(const browser::ReceivedPacket& packet) override {
     deliveries_.record_packet(context_.to_record_time(context_.now), packet);
-    context_.node_loads[client_.gateway_].increment();
+    client_.count_gateway_packet();
   }
   void handle_keyframe_request() override { client_.answer_keyframe_request(); }
   void handle_video_start() override {
@@ -224,8 +224,13 @@ void BrowserClient::send_due_media(Stay& stay) {
         create_labeled_packet(call_index_, label, packet, context_.payload_buffer);
     record_send(packet, label.track, uint32_t{label.sequence}, get_payload_size(media));
     stay.session.send_media(context_.now, media);
-    if (gateway_ != kNoEndpoint) context_.node_loads[gateway_].increment();
+    count_gateway_packet();
   }
+}
+
+// A packet can pass while the participant has no active gateway.
+void BrowserClient::count_gateway_packet() {
+  if (gateway_ != kNoEndpoint) context_.node_loads[gateway_].increment();
 }
 
 void BrowserClient::handle_datagram(Datagram& datagram) {

@@ -31,6 +31,7 @@ class BrowserClient final : public Client {
 
   void request_join();
   void set_gateway(EndpointIndex gateway);
+  void count_gateway_packet();
   void send_due_media(Stay& stay);
 
   const PlannedParticipant& plan_;
