@@ -38,4 +38,5 @@ after the gateway's, against a limit of 1 s**. One run missed the delivery check
 
 **`participants_per_server_core` is 36.0** (414 on 11.5 cores, 9.9 of them the gateways'), from a valid run of the scenario's first 21 s without its faults.
 A second such run gave 35.3 and was invalid (2.3 ms late). In a third, `listcast-lab` aborted on an out-of-range vector index while the
-participants joined. The cause is unknown.
+participants joined. There was no backtrace. The lab indexed its gateway loads without a check when a packet reached a participant that had no
+active gateway. That is corrected, but not confirmed as the cause.
