@@ -202,8 +202,8 @@ TEST_P(VideoSchedulerTest, StallOfTheHostLimitsNothing) {
   run_for(1s, 0.5);
   for (int stall = 0; stall < 20; ++stall) {
     now_ += 500ms;
-    work_ += 500ms;
-    EXPECT_EQ(run_for(1s, 0.2).max_limited_count, 0);
+    work_ += stall == 0 ? 500ms : 100ms;
+    EXPECT_EQ(run_for(100ms, 0.5).max_limited_count, 0);
   }
 }
 
