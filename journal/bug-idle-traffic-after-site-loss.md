@@ -99,6 +99,9 @@ Two tests failed on the way:
 - `ThreeMegabitUplinkCarriesFullVideoToElevenReceivers` had an audio delay of 123 ms at p99, against a limit of 100, although the scheduler only ran between the join and the first track, and sent nothing.
   The test is marginal: 2 of 40 seeds failed before, and 3 with the scheduler. The scheduler now starts 5 s after the join, which leaves such calls as they were. **The marginal delay is not fixed.**
 
+A third failed afterwards: `test_members_that_hear_each_other_are_not_isolated_in_an_outage`, in 6 of 6 runs. A client without tracks had stopped probing all its relays when its primary was overdue,
+so a gateway's members fell back too late after the loss of all relays, and were told that they were isolated. It probes them all again, and 6 of 6 runs pass. The figures above precede that change.
+
 ## Retries in an outage of the directory
 
 `OutageOfTheDirectoryCausesNoRetryStorm` counted 595 datagrams against a limit of 580, twice the usual rate. A client retries five failed replicas where it polls three healthy ones, which is a factor of 1.67.
