@@ -100,7 +100,8 @@ Two tests failed on the way:
   The test is marginal: 2 of 40 seeds failed before, and 3 with the scheduler. The scheduler now starts 5 s after the join, which leaves such calls as they were. **The marginal delay is not fixed.**
 
 A third failed afterwards: `test_members_that_hear_each_other_are_not_isolated_in_an_outage`, in 6 of 6 runs. A client without tracks had stopped probing all its relays when its primary was overdue,
-so a gateway's members fell back too late after the loss of all relays, and were told that they were isolated. It probes them all again, and 6 of 6 runs pass. The figures above precede that change.
+so a gateway's members fell back too late after the loss of all relays, and were told that they were isolated. Probing them all again fixed that, but exceeded two tests' limits on idle traffic (55 datagrams against 54, and 131 against 130).
+Now only a client that probes its peers does so, as those of a gateway.
 
 ## Retries in an outage of the directory
 

@@ -71,6 +71,7 @@ class MediaSession final : private link::EndpointHandler {
   void set_topology(TimePoint now, const topology::Topology& topology);
   // Makes `member`, or else every other member, hear this one and answer.
   void resend_state(TimePoint now, std::optional<MemberId> member = {}) {
+    if (member) attachments_.note_peer_probe();
     control_.resend_state(now, member);
   }
   void restore_peer(TimePoint now, MemberId member, const std::string& state);

@@ -235,7 +235,7 @@ ReplayRequest AttachmentSet::update_attachments(TimePoint now) {
         std::min(replay_start_time_,
                  media_path.get_unconfirmed_time() - (is_isolated ? kTiming.max_round_trip : 0ns));
     // All standbys are probed at once, so a failed site costs one timeout, not one per relay.
-    probe_all_relays(now);
+    if (!is_dormant(now) || is_isolated || probes_peers_) probe_all_relays(now);
   }
   update_sessions(now);
   next_deadline_ = has_resumed_sending(now) ? duplication_end_time_ : kNever;

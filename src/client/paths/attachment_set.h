@@ -56,6 +56,9 @@ class AttachmentSet {
   bool set_saved_relays(TimePoint now, const std::array<RelayId, 3>& relays);
   // Whether any member of the call has a track, muted or not.
   void set_has_tracks(TimePoint now, bool has_tracks);
+  // A client that probes its peers takes their silence for a partition, so it must notice the loss
+  // of its relays as soon as one with tracks.
+  void note_peer_probe() { probes_peers_ = true; }
   void close_sessions(TimePoint now);
 
   void handle_established(TimePoint now, link::Session& session);
@@ -203,6 +206,7 @@ class AttachmentSet {
   Duration directory_round_trip_ = kTiming.max_round_trip;
   TimePoint duplication_end_time_;
   TimePoint dormant_probe_time_ = TimePoint::min();
+  bool probes_peers_ = false;
   bool has_tracks_ = false;
   TimePoint last_send_time_ = TimePoint::min();
   TimePoint next_deadline_ = kNever;
