@@ -29,6 +29,12 @@ endforeach()
 foreach(seed 6008352 6013214 6030894 7005576 7023803 7031182 7060523 7096146)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})
 endforeach()
+# Known issues (README.md).
+set(failing_seeds 11030421 12002604 11024829 13007342 13021546 13021892 13001913 13024816)
+set(failed_promises C5 C5 P5 Q5 Q5 Q5 P2 P7)
+foreach(seed promise IN ZIP_LISTS failing_seeds failed_promises)
+  add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed} --expect-failure ${promise})
+endforeach()
 # Behind a policer, a sender joins again during a fallback, or its relays return.
 foreach(seed 1852 2853 1204151 1204403)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})
