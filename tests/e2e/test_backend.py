@@ -235,6 +235,8 @@ def test_ended_calls_of_a_replica_do_not_shorten_a_page(
 def outdated_deployment(deployment: Deployment) -> Deployment:
     """The first node has missed all stages of an admin token rotation."""
     deployment.start_nodes(*NODES)
+    # A node that reaches no peer yet fails its health check too.
+    deployment.wait_for_health_statuses([200] * len(NODES))
     for stage in (["add", "--only", "admin"], ["promote"], ["retire", "--routine"]):
         deployment.cluster.run_command("keys", "rotate", *stage)
     for name in NODES[1:]:
