@@ -107,3 +107,22 @@ Now only a client that probes its peers does so, as those of a gateway.
 
 `OutageOfTheDirectoryCausesNoRetryStorm` counted 595 datagrams against a limit of 580, twice the usual rate. A client retries five failed replicas where it polls three healthy ones, which is a factor of 1.67.
 But its retry interval was the minimum of two random times, about 13 s instead of the polls' 15 (computed). After the backoff it is now drawn like a poll's.
+
+## At full size
+
+Measured on a 32-vCPU virtual machine whose host withheld 79 to 752 vCPU-seconds per run, three runs each, in turn. All six were invalid.
+
+| `full-scale.json` | 0.5.0 | `0955dd8c` |
+|---|---|---|
+| Delivery | 81.7, 84.4, 85.3% | 94.0, 85.3, 92.5% |
+| Worst gap | 12.3, 4.6, 12.6 s | 10.8, 19.4, 17.4 s |
+| False blame | 15, 16, 22 | 12, 1, 0 |
+| Unrequested removals | 0, 0, 0 | 0, **71**, 0 |
+| Peak cores | 32.4, 32.5, 32.5 | 31.8, 32.2, 31.8 |
+
+**Reduction 1 is reverted.** It is the change that lessens a live member's protection against expiry, and 71 members were removed in the run with the most withheld time.
+That it caused them is not confirmed, and the run was not repeated without it.
+
+The checker counts a starved relay's discards as real only in the second column, so its false blame is not comparable.
+In an earlier series, 16 generator threads instead of 14 lowered delivery from 96% (one run) to 83 and 84%, because the nodes lost CPUs. The overload outlasts the joins; that loop is not traced.
+X25519 takes 19% of all CPU time in the burst, the kernel 25%, and the relays' HTTP server and the monitor 5.5%.

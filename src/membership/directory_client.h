@@ -28,7 +28,7 @@ struct MemberRemoved {
   // Whether get_removal_proof shows that no member is left who could tell the others.
   bool has_call_ended = false;
 };
-// No replica with a majority has answered for 25 s. Send something to every other member, so that
+// No majority of the replicas has answered for 25 s. Send something to every other member, so that
 // their polls keep this one from expiring.
 struct DirectoryUnreachable {};
 

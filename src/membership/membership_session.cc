@@ -475,8 +475,7 @@ void MembershipSession::handle_response(TimePoint now, size_t rank,
   }
   if (state_ != State::kMember) return;
   refusing_ranks_ &= ~(1U << rank);
-  // The majority of this replica intersects that of any expiry, and the common replica forwards the
-  // presence query. A member that no such replica hears depends on its peers.
+  // Every expiry asks one replica of a majority. A member that fewer hear depends on its peers.
   unreachable_report_time_ =
       std::max(unreachable_report_time_,
                connections_.get_majority_answer_time() + kUnreachableReportInterval);
