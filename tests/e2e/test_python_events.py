@@ -45,6 +45,8 @@ def test_queue_overflow_reports_a_gap_and_keeps_other_events(
     for index in range(100):
         ann.send(track_id, b"x", is_keyframe=index == 0)
     wait_until(lambda: bob.get_statistics().delivered_packet_count == 100)
+    # The statistics count a packet before its event is in the queue.
+    wait_until(lambda: bob.dropped_event_count >= 80)
 
     events: list[listcast.Event] = []
     while not (events and isinstance(events[-1], Packet) and events[-1].sequence == 99):
