@@ -128,7 +128,7 @@ class MediaClient final : public Client, link::EndpointHandler, DatagramSink {
     wire::MediaHeaderBuffer header_buffer;
     const ByteView header_bytes =
         wire::encode_media_header(wire::kUplinkMediaRecord, header, header_buffer);
-    session_->send_record(now, wire::kUplinkMediaRecord, {}, link::Payload(header_bytes, payload),
+    session_->send_record(now, wire::kUplinkMediaRecord, {}, Payload(header_bytes, payload),
                           {.is_priority = !packet.is_video,
                            .is_media = true,
                            .reliability = link::Reliability::kRetransmit});

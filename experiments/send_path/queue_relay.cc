@@ -28,7 +28,7 @@ class QueueRelay final : public Relay, link::EndpointHandler {
   struct Run {
     wire::MediaHeader header;
     TimePoint arrival_time;
-    absl::InlinedVector<link::Payload, 8> records;
+    absl::InlinedVector<Payload, 8> records;
   };
 
   std::optional<Key> find_handshake_key(TimePoint /*now*/, ByteView /*credential*/) override {
@@ -80,7 +80,7 @@ class QueueRelay final : public Relay, link::EndpointHandler {
           .reliability = link::Reliability::kRetransmit,
           .expiry_time = run.arrival_time + kRecordLifetime};
       visit_receivers(run, [&](link::Session& session) {
-        for (const link::Payload& record : run.records) {
+        for (const Payload& record : run.records) {
           session.send_record(now, wire::kDownlinkMediaRecord, {}, record, options);
         }
       });

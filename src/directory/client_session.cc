@@ -93,8 +93,7 @@ void send_response(TimePoint now, ClientSession& client,
   client.link->set_pacing_rate(now, client.bits_per_second);
   for (const auto& chunk : membership::split_response(bytes)) {
     client.link->send_record(now, membership::kChunkRecordType, {},
-                             link::Payload(as_bytes(chunk.SerializeAsString())),
-                             {.is_priority = false});
+                             Payload(as_bytes(chunk.SerializeAsString())), {.is_priority = false});
   }
 }
 
@@ -106,8 +105,7 @@ void send_acknowledgement(TimePoint now, ClientSession& client,
     return send_response(now, client, response);
   response.clear_signed_roster();
   client.link->send_record(now, membership::kMessageRecordType, {},
-                           link::Payload(as_bytes(response.SerializeAsString())),
-                           {.is_priority = false});
+                           Payload(as_bytes(response.SerializeAsString())), {.is_priority = false});
 }
 
 }  // namespace listcast::directory

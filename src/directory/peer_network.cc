@@ -120,21 +120,21 @@ void PeerNetwork::send_message(NodeIndex destination, MessageType type,
 
 void PeerNetwork::send_to_slots(const Shard& shard, unsigned slot_mask, MessageType type,
                                 const google::protobuf::MessageLite& message, Duration max_delay) {
-  const link::Payload payload = encode_message(message);
+  const Payload payload = encode_message(message);
   for (size_t slot = 0; slot < shard.nodes.size(); ++slot) {
     if ((slot_mask >> slot & 1) != 0) send_payload(shard.nodes[slot], type, payload, max_delay);
   }
 }
 
-link::Payload PeerNetwork::encode_message(const google::protobuf::MessageLite& message) const {
+Payload PeerNetwork::encode_message(const google::protobuf::MessageLite& message) const {
   std::array<uint8_t, sizeof(MessageHeader)> header;
   ByteWriter(header).write(MessageHeader{context_.boot_id, store_.get_counter(),
                                          store_.get_positions().get_durable_position()});
-  return link::Payload(header, as_bytes(message.SerializeAsString()));
+  return Payload(header, as_bytes(message.SerializeAsString()));
 }
 
-void PeerNetwork::send_payload(NodeIndex destination, MessageType type,
-                               const link::Payload& payload, Duration max_delay) {
+void PeerNetwork::send_payload(NodeIndex destination, MessageType type, const Payload& payload,
+                               Duration max_delay) {
   if (destination == context_.placement.own_node) {
     local_messages_.emplace_back(type, payload);
   } else if (link::Session* session = peers_[destination].session) {

@@ -156,8 +156,8 @@ class PeerNetwork final : private link::EndpointHandler {
 
   void connect_peer(NodeIndex node, const SocketAddress& address);
   std::optional<NodeIndex> find_initiator(ByteView credential) const;
-  link::Payload encode_message(const google::protobuf::MessageLite& message) const;
-  void send_payload(NodeIndex destination, MessageType type, const link::Payload& payload,
+  Payload encode_message(const google::protobuf::MessageLite& message) const;
+  void send_payload(NodeIndex destination, MessageType type, const Payload& payload,
                     Duration max_delay);
   void send_challenge(NodeIndex node);
   void complete_challenge(NodeIndex destination, proto::Challenge& challenge) const;
@@ -172,7 +172,7 @@ class PeerNetwork final : private link::EndpointHandler {
   Listener& listener_;
   link::Endpoint endpoint_;
   std::vector<Peer> peers_;
-  std::deque<std::pair<MessageType, link::Payload>> local_messages_;
+  std::deque<std::pair<MessageType, Payload>> local_messages_;
   TimePoint challenge_time_;
   // By shard index.
   std::vector<TimePoint> witness_deadlines_;

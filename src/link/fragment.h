@@ -1,6 +1,6 @@
 #pragma once
 
-#include "link/payload.h"
+#include "base/payload.h"
 #include "link/types.h"
 
 namespace listcast::link {

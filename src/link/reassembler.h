@@ -3,8 +3,8 @@
 #include <optional>
 #include <vector>
 
+#include "base/payload.h"
 #include "link/format.h"
-#include "link/payload.h"
 #include "link/sequence_set.h"
 
 namespace listcast::link {

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/payload.h"
 #include "base/socket_address.h"
 #include "link/arrival_tracker.h"
 #include "link/capacity_estimator.h"
@@ -12,7 +13,6 @@
 #include "link/loss_counter.h"
 #include "link/pacer.h"
 #include "link/path_mtu.h"
-#include "link/payload.h"
 #include "link/reassembler.h"
 #include "link/send_queue.h"
 #include "link/timer_heap.h"

@@ -59,7 +59,7 @@ void RelaySocket::send_datagram_batch(const SocketAddress& destination, ByteView
       return count_send_drop(destination, part, datagram_size, drop_counts_.send_failure_count);
     }
     const TimePoint now = io::read_clock();
-    send_queue_.push_back({now, destination, link::Payload(part), datagram_size});
+    send_queue_.push_back({now, destination, Payload(part), datagram_size});
     send_queue_size_ += part.size();
     // The interface would otherwise be idle until the end of a long round.
     flush_send_queue(now);

@@ -2,9 +2,9 @@
 
 #include <deque>
 
+#include "base/payload.h"
 #include "cluster/cluster_config.h"
 #include "io/udp_socket.h"
-#include "link/payload.h"
 #include "link/send_drop_log.h"
 #include "node/send_buffer_sizer.h"
 
@@ -65,7 +65,7 @@ class RelaySocket final : public DatagramSink {
   struct WaitingBatch {
     TimePoint time;
     SocketAddress destination;
-    link::Payload datagrams;
+    Payload datagrams;
     size_t datagram_size;
   };
 

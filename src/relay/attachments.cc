@@ -298,7 +298,7 @@ void Attachments::send_status(TimePoint now, Attachment& attachment) const {
   const Bytes record = wire::encode_attachment_status(
       {status_.is_draining, status_.is_isolated, session.get_peer_address(), status_.is_starting,
        load_percent_, attachment.move_to, status_.is_busy, telemetry_.is_enabled()});
-  session.send_record(now, wire::kAttachmentStatusRecord, {}, link::Payload(record),
+  session.send_record(now, wire::kAttachmentStatusRecord, {}, Payload(record),
                       {.reliability = link::Reliability::kLatestValue});
   attachment.sent_status = status_;
 }

@@ -6,7 +6,7 @@
 #include <mutex>
 #include <variant>
 
-#include "link/payload.h"
+#include "base/payload.h"
 #include "link/types.h"
 #include "relay/load_ledger.h"
 #include "relay/route_table.h"
@@ -25,14 +25,14 @@ inline constexpr uint8_t kControlSlot = 0;
 struct MisdirectedDatagram {
   bool is_from_peer = false;
   SocketAddress source;
-  link::Payload datagram;
+  Payload datagram;
   TimePoint arrival_time;
 };
 
 // A neighbor's transit media record, for the core that owns the slot of its call.
 struct InboundMedia {
   RelayId neighbor{};
-  link::Payload record;
+  Payload record;
   TimePoint arrival_time;
 };
 
@@ -40,7 +40,7 @@ struct InboundMedia {
 struct OutboundRecord {
   RelayId neighbor{};
   uint8_t type = 0;
-  link::Payload record;
+  Payload record;
   link::SendOptions options;
 };
 
@@ -49,7 +49,7 @@ struct DataSessionReport {
   RelayId neighbor{};
   bool has_sent_media = false;
   // The bytes of a link::SessionStatistics, which would triple the size of every message.
-  link::Payload increase;
+  Payload increase;
 };
 
 // From core 0: a control session has ended or restarted, and the link's data sessions are invalid.

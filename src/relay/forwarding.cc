@@ -243,7 +243,7 @@ bool RelayCore::send_transit_record(TimePoint now, const PacketRun& run, RelayId
   wire::MediaHeaderBuffer buffer;
   return neighbors_.send_record(
       now, neighbor, wire::kTransitMediaRecord,
-      link::Payload(wire::encode_media_header(wire::kTransitMediaRecord, header, buffer), payload),
+      Payload(wire::encode_media_header(wire::kTransitMediaRecord, header, buffer), payload),
       make_send_options(header.media_class, run.is_drop_notice, run.arrival_time, now));
 }
 

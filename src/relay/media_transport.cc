@@ -12,7 +12,7 @@ void send_drop_notice(TimePoint now, link::Session& session, uint8_t type, ByteV
   }
   wire::MediaHeaderBuffer buffer;
   session.send_record(
-      now, type, {}, link::Payload(wire::encode_media_header(type, media->header, buffer)),
+      now, type, {}, Payload(wire::encode_media_header(type, media->header, buffer)),
       make_send_options(media->header.media_class, /*is_drop_notice=*/true, now, now));
 }
 

@@ -38,7 +38,7 @@ class Neighbors final : private link::EndpointHandler {
 
   Route find_route(RelayId destination) { return routes_.find_route(destination); }
   // Returns false if there is no session to `neighbor`, or if it refuses the record.
-  bool send_record(TimePoint now, RelayId neighbor, uint8_t type, const link::Payload& record,
+  bool send_record(TimePoint now, RelayId neighbor, uint8_t type, const Payload& record,
                    const link::SendOptions& options) {
     link::Session* session = peers_[to_integer(neighbor)].media_session;
     return session != nullptr && options.is_media
@@ -175,8 +175,8 @@ class Neighbors final : private link::EndpointHandler {
   void handle_outage_notice(TimePoint now, const SocketAddress& source, bool is_answer) override;
 
   // neighbors_data_sessions.cc
-  bool send_on_control_session(TimePoint now, RelayId neighbor, uint8_t type,
-                               const link::Payload& record, const link::SendOptions& options);
+  bool send_on_control_session(TimePoint now, RelayId neighbor, uint8_t type, const Payload& record,
+                               const link::SendOptions& options);
   void open_data_session(TimePoint now, RelayId neighbor);
   void establish_data_session(TimePoint now, RelayId neighbor, link::Session& session);
   void close_data_sessions(TimePoint now, const std::function<bool(const DataSession&)>& is_closed);

@@ -45,15 +45,14 @@ void add_counters(link::SessionStatistics& total, const link::SessionStatistics&
 }  // namespace
 
 bool Neighbors::send_on_control_session(TimePoint now, RelayId neighbor, uint8_t type,
-                                        const link::Payload& record,
-                                        const link::SendOptions& options) {
+                                        const Payload& record, const link::SendOptions& options) {
   if (has_control_sessions()) {
     link::Session* session = peers_[to_integer(neighbor)].session;
     return session != nullptr && session->send_record(now, type, {}, record, options);
   }
   if (options.is_media) open_data_session(now, neighbor);
-  if (group_.post_message(
-          0, OutboundRecord{neighbor, type, link::Payload(record.get_bytes()), options})) {
+  if (group_.post_message(0,
+                          OutboundRecord{neighbor, type, Payload(record.get_bytes()), options})) {
     return true;
   }
   telemetry_.count_dropped(telemetry::DropReason::kQueueOverflow);
@@ -115,7 +114,7 @@ void Neighbors::report_data_session(TimePoint now, DataSession& data,
   combine_counters(increase, std::exchange(data.reported_statistics, increase),
                    [](uint64_t& left, uint64_t right) { left -= std::min(left, right); });
   group_.post_message(0, DataSessionReport{data.neighbor, data.session->has_recent_media(now),
-                                           link::Payload(link::as_frame_bytes(increase))});
+                                           Payload(link::as_frame_bytes(increase))});
 }
 
 void Neighbors::maintain_data_sessions(TimePoint now) {
@@ -176,8 +175,7 @@ bool Neighbors::dispatch_media(TimePoint now, TimePoint arrival_time, RelayId ne
   if (owner == core_index_) {
     media_handler_.handle_media(now, std::min(arrival_time, now),
                                 telemetry::Hop::for_relay(neighbor), *media);
-  } else if (!group_.post_message(owner,
-                                  InboundMedia{neighbor, link::Payload(record), arrival_time})) {
+  } else if (!group_.post_message(owner, InboundMedia{neighbor, Payload(record), arrival_time})) {
     telemetry_.count_dropped(telemetry::DropReason::kOverload);
   }
   return true;
@@ -205,8 +203,8 @@ void Neighbors::handle_data_session_report(TimePoint now, const DataSessionRepor
                ByteReader(report.increase.get_bytes()).read<link::SessionStatistics>());
   if (!report.has_sent_media || now < peer.activity_record_time) return;
   peer.activity_record_time = now + kActivityRecordInterval;
-  send_on_control_session(now, report.neighbor, wire::kTransitMediaRecord,
-                          link::Payload(ByteView()), {.is_media = true});
+  send_on_control_session(now, report.neighbor, wire::kTransitMediaRecord, Payload(ByteView()),
+                          {.is_media = true});
 }
 
 void Neighbors::reset_data_sessions(RelayId neighbor) {

@@ -232,7 +232,7 @@ void Neighbors::prepare_feedback(TimePoint now, link::Session& session) {
     }
   }
   session.send_record(now, wire::kRouteAdvertisementRecord, {},
-                      link::Payload(wire::encode_route_advertisement(advertisement)),
+                      Payload(wire::encode_route_advertisement(advertisement)),
                       {.reliability = is_acknowledged ? link::Reliability::kLatestValue
                                                       : link::Reliability::kUnreliable});
 }

@@ -14,7 +14,7 @@ void assign_packet(const wire::MediaHeader& header, ByteView payload, Packet& pa
   packet.dropped_count = header.dropped_count;
   wire::MediaHeaderBuffer buffer;
   packet.downlink_record =
-      link::Payload(wire::encode_media_header(wire::kDownlinkMediaRecord, header, buffer), payload);
+      Payload(wire::encode_media_header(wire::kDownlinkMediaRecord, header, buffer), payload);
 }
 
 }  // namespace

@@ -2,8 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "base/payload.h"
 #include "base/rank_scheduler.h"
-#include "link/payload.h"
 #include "telemetry/types.h"
 #include "wire/records.h"
 
@@ -12,7 +12,7 @@ namespace listcast::relay {
 // What differs between the media records of one run.
 struct Packet {
   // Shared by the local receivers. It ends with the payload.
-  link::Payload downlink_record;
+  Payload downlink_record;
   uint64_t sequence = 0;
   uint16_t payload_size = 0;
   bool is_keyframe = false;

@@ -62,7 +62,7 @@ std::vector<LoadLedger::Candidate> RelayCore::list_candidates() const {
 void RelayCore::send_placement(TimePoint now, RelayId neighbor, wire::Placement placement) {
   placement.relay_load = ledger_->get_advertised_load(now);
   neighbors_.send_record(now, neighbor, wire::kPlacementRecord,
-                         link::Payload(wire::encode_placement(placement)),
+                         Payload(wire::encode_placement(placement)),
                          {.reliability = link::Reliability::kRetransmit});
 }
 

@@ -45,7 +45,7 @@ void RelayCore::dispatch_batches(TimePoint now, std::span<const ReceivedBatch> b
       if (const size_t owner = find_owner(datagram); owner == index_) {
         endpoint.handle_datagram(now, batch.source, datagram, batch.read_delay);
       } else if (!group_->post_message(
-                     owner, MisdirectedDatagram{is_from_peer, batch.source, link::Payload(datagram),
+                     owner, MisdirectedDatagram{is_from_peer, batch.source, Payload(datagram),
                                                 now - batch.read_delay})) {
         telemetry_.count_dropped(is_from_peer ? telemetry::DropReason::kPeerSocketOverflow
                                               : telemetry::DropReason::kClientSocketOverflow);

@@ -65,8 +65,8 @@ class Flooder final : private link::EndpointHandler {
       header.receivers.push_back({MemberId{member}, relay_, kNoRelay});
     }
     wire::MediaHeaderBuffer buffer;
-    const link::Payload record(wire::encode_media_header(wire::kUplinkMediaRecord, header, buffer),
-                               Bytes(payload_size));
+    const Payload record(wire::encode_media_header(wire::kUplinkMediaRecord, header, buffer),
+                         Bytes(payload_size));
     while (true) {
       for (link::Session* session : sessions) {
         const TimePoint now = io::read_clock();

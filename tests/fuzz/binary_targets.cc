@@ -62,7 +62,7 @@ void parse_records(ByteView input) {
 class CoverageChecker final : public client::ReorderBuffer::Output {
  public:
   void deliver_packet(const client::PacketHeader& header, ByteView /*payload*/,
-                      const link::Payload& /*storage*/) override {
+                      const Payload& /*storage*/) override {
     report_gap({header.sequence, header.sequence + 1}, GapReason::kLost);
   }
   void report_gap(client::SequenceRange range, GapReason /*reason*/) override {

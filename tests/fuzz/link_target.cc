@@ -25,7 +25,7 @@ class EchoServer final : public link::EndpointHandler, public DatagramSink {
   void handle_record(TimePoint now, link::Session& session, uint8_t type,
                      ByteView record) override {
     check_property(record.size() <= kMaxRecordSize, "records obey the limit");
-    session.send_record(now, type, {}, link::Payload(record),
+    session.send_record(now, type, {}, Payload(record),
                         {.is_media = true, .reliability = link::Reliability(type % 3)});
   }
 };

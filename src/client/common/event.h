@@ -3,7 +3,7 @@
 
 #include <variant>
 
-#include "link/payload.h"
+#include "base/payload.h"
 #include "listcast/listener.h"
 
 namespace listcast::client {
@@ -11,7 +11,7 @@ namespace listcast::client {
 struct PacketEvent {
   PacketView packet;
   // Owns packet.payload, unless that is part of the datagram passed to handle_datagram.
-  link::Payload storage;
+  Payload storage;
 };
 
 struct TrackChange {

@@ -15,9 +15,9 @@ class EventQueue {
   void push_event(Event event) { events_.push_back(std::move(event)); }
 
   // Copies packet.payload unless it is part of `storage` or of the borrowed datagram.
-  void push_packet(PacketView packet, link::Payload storage = {}) {
+  void push_packet(PacketView packet, Payload storage = {}) {
     if (storage.get_bytes().empty() && !is_borrowed(packet.payload)) {
-      storage = link::Payload(packet.payload);
+      storage = Payload(packet.payload);
       packet.payload = storage.get_bytes();
     }
     events_.emplace_back(PacketEvent{packet, std::move(storage)});

@@ -23,13 +23,12 @@ ForwardingSigner::ForwardingSigner(const Key& seed) {
   crypto_sign_seed_keypair(public_key_.data(), secret_key_.data(), seed.data());
 }
 
-link::Payload ForwardingSigner::sign_payload(const wire::MediaHeader& header,
-                                             ByteView payload) const {
+Payload ForwardingSigner::sign_payload(const wire::MediaHeader& header, ByteView payload) const {
   const Bytes content = encode_signed_content(header, payload);
   std::array<uint8_t, crypto_sign_BYTES> signature{};
   crypto_sign_detached(signature.data(), nullptr, content.data(), content.size(),
                        secret_key_.data());
-  return link::Payload(payload, signature);
+  return Payload(payload, signature);
 }
 
 std::optional<ByteView> verify_forwarded_payload(ByteView public_key,

@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "link/payload.h"
+#include "base/payload.h"
 #include "wire/records.h"
 
 namespace listcast::client {
@@ -14,7 +14,7 @@ class ForwardingSigner {
 
   const Key& get_public_key() const { return public_key_; }
   // Returns `payload`, followed by a signature of it and of the end-to-end fields of `header`.
-  link::Payload sign_payload(const wire::MediaHeader& header, ByteView payload) const;
+  Payload sign_payload(const wire::MediaHeader& header, ByteView payload) const;
 
  private:
   Key public_key_{};

@@ -11,7 +11,7 @@ struct OutgoingPacket {
   bool is_probe = false;
   TrackId track{};
   PeerMask receivers = 0;
-  link::Payload payload;
+  Payload payload;
   uint64_t sequence = 0;
   PacketFlags flags;
   // It has been sent before, so each copy counts against the budget for extra traffic.
@@ -20,7 +20,7 @@ struct OutgoingPacket {
 
 inline OutgoingPacket make_repair_packet(const Peer& peer, const RepairMessage& message) {
   return {wire::MediaClass::kControl, false, kRepairTrack, to_bit(peer.slot),
-          link::Payload(encode_repair_message(message))};
+          Payload(encode_repair_message(message))};
 }
 
 }  // namespace listcast::client

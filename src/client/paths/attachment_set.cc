@@ -13,7 +13,7 @@ namespace {
 constexpr double kMaxOverloadLossRatio = 0.4;
 
 void send_latest_value(TimePoint now, link::Session& session, uint8_t type, ByteView record) {
-  session.send_record(now, type, {}, link::Payload(record),
+  session.send_record(now, type, {}, Payload(record),
                       {.reliability = link::Reliability::kLatestValue});
 }
 

@@ -7,7 +7,7 @@ namespace {
 
 // `encoding` is the wire record type whose header format `type` uses.
 void send_media_record(TimePoint now, link::Session* session, uint8_t type, uint8_t encoding,
-                       const wire::MediaHeader& header, const link::Payload& payload,
+                       const wire::MediaHeader& header, const Payload& payload,
                        bool is_extra = false, TimePoint deadline = {}) {
   if (session == nullptr) return;
   wire::MediaHeaderBuffer buffer;
@@ -215,7 +215,7 @@ void Router::send_packet(TimePoint now, const OutgoingPacket& packet) const {
 void Router::send_control(TimePoint now, const membership::Member& receiver,
                           link::Session* direct_session, ByteView message,
                           bool is_for_all_locators) const {
-  const link::Payload payload(message);
+  const Payload payload(message);
   wire::MediaHeader header{.media_class = wire::MediaClass::kControl, .track = kControlTrack};
   send_media_record(now, direct_session, kDirectMediaRecord, wire::kDownlinkMediaRecord, header,
                     payload);

@@ -64,7 +64,7 @@ void add_results(TimePoint now, const link::Session& session, RateController::Pa
 
 void send_control(TimePoint now, link::Session& session, const wire::DownlinkControl& control) {
   session.send_record(now, wire::kDownlinkControlRecord, {},
-                      link::Payload(wire::encode_downlink_control(control)),
+                      Payload(wire::encode_downlink_control(control)),
                       {.reliability = link::Reliability::kLatestValue});
 }
 

@@ -38,7 +38,7 @@ void MediaReceiver::handle_media(TimePoint now, MemberId sender, const wire::Med
   Peer* peer = peers_.find_peer(sender);
   if (peer == nullptr) {
     if (early_records_.size() < kMaxRepairPacketCount) {
-      early_records_.push_back({sender, now, record.header, link::Payload(record.payload)});
+      early_records_.push_back({sender, now, record.header, Payload(record.payload)});
       next_deadline_ = std::min(next_deadline_, now + kMaxRepairDuration);
     } else {
       ++statistics_.filtered_packet_count;
@@ -160,7 +160,7 @@ void MediaReceiver::report_loss(TimePoint now, const AttachmentSet& attachments)
   if (report.flows.empty() || status == nullptr || !status->accepts_loss_reports) return;
   // It shares a datagram with media or feedback. The next report repairs its loss.
   session->send_record(now, wire::kLossReportRecord, {},
-                       link::Payload(telemetry::encode_loss_report(report)),
+                       Payload(telemetry::encode_loss_report(report)),
                        {.deadline = now + 2 * link::kMaxFeedbackInterval});
 }
 

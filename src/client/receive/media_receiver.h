@@ -62,7 +62,7 @@ class MediaReceiver {
     MemberId sender{};
     TimePoint arrival_time;
     wire::MediaHeader header;
-    link::Payload payload;
+    Payload payload;
   };
 
   void handle_record(TimePoint now, Peer& sender, const wire::MediaRecord& record);

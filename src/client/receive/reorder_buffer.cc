@@ -43,7 +43,7 @@ bool ReorderBuffer::insert_packet(TimePoint now, const PacketHeader& header, Byt
   const bool is_newest = position == held_packets_.end();
   if (!is_newest && position->header.sequence == header.sequence) return false;
   held_packets_.insert(position,
-                       {header, is_newest ? now : position->arrival_time, link::Payload(payload)});
+                       {header, is_newest ? now : position->arrival_time, Payload(payload)});
   release_packets(held_packets_.size() > kMaxRepairPacketCount ? 1 : 0, output);
   return true;
 }

@@ -2,8 +2,8 @@
 
 #include <vector>
 
+#include "base/payload.h"
 #include "client/common/repair_message.h"
-#include "link/payload.h"
 
 namespace listcast::client {
 
@@ -17,7 +17,7 @@ class ReorderBuffer {
     virtual ~Output() = default;
     // `storage` holds `payload` if the packet has waited, and is empty otherwise.
     virtual void deliver_packet(const PacketHeader& header, ByteView payload,
-                                const link::Payload& storage) = 0;
+                                const Payload& storage) = 0;
     virtual void report_gap(SequenceRange range, GapReason reason) = 0;
   };
 
@@ -46,7 +46,7 @@ class ReorderBuffer {
     PacketHeader header;
     // Of this packet, or of a later one that arrived before it.
     TimePoint arrival_time;
-    link::Payload payload;
+    Payload payload;
   };
 
   struct DeclaredGap {

@@ -243,7 +243,7 @@ TimePoint TrackReceiver::get_keyframe_deadline() const {
 }
 
 void TrackReceiver::deliver_packet(const PacketHeader& header, ByteView payload,
-                                   const link::Payload& storage) {
+                                   const Payload& storage) {
   ++sample_.count.sent;
   declared_loss_count_ = sampled_loss_count_ = 0;
   // A keyframe that is damaged in turn does not allow an earlier request.

@@ -73,7 +73,7 @@ class TrackReceiver final : private ReorderBuffer::Output {
   void count_loss(uint64_t count, TimePoint time);
 
   void deliver_packet(const PacketHeader& header, ByteView payload,
-                      const link::Payload& storage) override;
+                      const Payload& storage) override;
   void report_gap(SequenceRange range, GapReason reason) override;
 
   MemberId sender_;

@@ -23,7 +23,7 @@ inline std::optional<OutgoingPacket> make_forwarded_packet(const PeerTable& peer
                         false,
                         static_cast<TrackId>(kFirstForwardedTrackId + to_integer(header.track)),
                         receivers,
-                        link::Payload(prefix, request.payload),
+                        Payload(prefix, request.payload),
                         header.sequence,
                         {header.is_keyframe, header.is_end_of_frame}};
 }

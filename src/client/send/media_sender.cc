@@ -183,7 +183,7 @@ uint64_t MediaSender::send_packet(TimePoint now, uint8_t track_id, ByteView payl
                               false,
                               TrackId{track_id},
                               track.listed,
-                              link::Payload(encode_header(track, header, buffer), payload),
+                              Payload(encode_header(track, header, buffer), payload),
                               header.sequence,
                               flags};
   track.history.add_packet(now, packet);
@@ -192,9 +192,8 @@ uint64_t MediaSender::send_packet(TimePoint now, uint8_t track_id, ByteView payl
     track.probe_time = now + telemetry::get_probe_interval(is_video);
     const auto failover = router_.find_recent_failover(now);
     const Bytes report = failover ? telemetry::encode_client_failover(*failover) : Bytes();
-    router_.send_packet(now,
-                        {media_class, true, TrackId{track_id}, track.listed, link::Payload(report),
-                         withholds_video(now) ? telemetry::kWithheldVideoFlag : 0});
+    router_.send_packet(now, {media_class, true, TrackId{track_id}, track.listed, Payload(report),
+                              withholds_video(now) ? telemetry::kWithheldVideoFlag : 0});
   }
   return header.sequence;
 }

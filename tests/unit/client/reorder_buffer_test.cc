@@ -26,7 +26,7 @@ class ReorderBufferTest : public ::testing::Test, protected ReorderBuffer::Outpu
   }
 
   void deliver_packet(const PacketHeader& header, ByteView payload,
-                      const link::Payload& /*storage*/) override {
+                      const Payload& /*storage*/) override {
     const uint64_t sequence = header.sequence;
     EXPECT_EQ(as_text(payload), std::to_string(sequence));
     EXPECT_EQ(sequence, std::exchange(next_sequence_, sequence + 1));

@@ -105,7 +105,7 @@ TEST(ForwardingSignatureTest, CoversEveryEndToEndField) {
   const ForwardingSigner origin(Key{1});
   const wire::MediaHeader header{
       .media_class = wire::MediaClass::kVideo, .track = TrackId{1}, .sequence = 7};
-  const link::Payload payload = origin.sign_payload(header, as_bytes("frame"));
+  const Payload payload = origin.sign_payload(header, as_bytes("frame"));
   const auto is_accepted = [&](const wire::MediaHeader& claimed, ByteView bytes) {
     return verify_forwarded_payload(origin.get_public_key(), {claimed, bytes}).has_value();
   };

@@ -28,7 +28,7 @@ TEST_P(RouterTest, VideoForARemovedForwarderIsDropped) {
 
   const Bytes payload(100);
   router.send_packet(
-      now(), {wire::MediaClass::kVideo, false, TrackId{kVideo}, receivers, link::Payload(payload)});
+      now(), {wire::MediaClass::kVideo, false, TrackId{kVideo}, receivers, Payload(payload)});
   run_for(100ms);
   EXPECT_TRUE(host.uplink.offered.empty());
 }

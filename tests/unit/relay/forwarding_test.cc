@@ -53,8 +53,8 @@ TEST_F(OverlayTest, TransitRelayForwardsCallsItHasNeverSeenInConstantMemory) {
       wire::MediaHeader header{.call = CallId(random()), .hop_limit = 4};
       header.receivers.push_back({MemberId{1}, kDestination, kNoRelay});
       wire::MediaHeaderBuffer buffer;
-      const link::Payload record(
-          wire::encode_media_header(wire::kTransitMediaRecord, header, buffer), Bytes(1));
+      const Payload record(wire::encode_media_header(wire::kTransitMediaRecord, header, buffer),
+                           Bytes(1));
       neighbors.send_record(network.now, transit, wire::kTransitMediaRecord, record, {});
       if (index % 100 == 0) network.run_for(1ms);
     }

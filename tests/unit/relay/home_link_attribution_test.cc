@@ -14,7 +14,7 @@ class GatewayLinkTest : public AttributionTest {
   // Returns the gateway that the verdict on the sender's lossy uplink names.
   std::string get_blamed_gateway(const Bytes& credential) {
     sender->primary_session->send_record(network.now, wire::kGatewayCredentialRecord, {},
-                                         link::Payload(credential),
+                                         Payload(credential),
                                          {.reliability = link::Reliability::kLatestValue});
     network.filter = [this, count = 0](const Datagram& datagram) mutable {
       return datagram.source != sender->port.address || count++ % 10 > 0;

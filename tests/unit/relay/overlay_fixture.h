@@ -146,8 +146,7 @@ class TestClient final : private link::EndpointHandler {
     wire::MediaHeaderBuffer buffer;
     primary_session->send_record(
         network_.now, wire::kUplinkMediaRecord,
-        wire::encode_media_header(wire::kUplinkMediaRecord, header, buffer),
-        link::Payload(Bytes(size)),
+        wire::encode_media_header(wire::kUplinkMediaRecord, header, buffer), Payload(Bytes(size)),
         {.is_media = true, .reliability = link::Reliability::kRetransmit});
   }
 

@@ -45,8 +45,8 @@ class RelayThreadPoolTest : public testing::Test, private link::EndpointHandler 
     header.sequence = sequence;
     header.receivers.push_back({MemberId{2}, RelayId{2}, kNoRelay});
     wire::MediaHeaderBuffer buffer;
-    const link::Payload record(wire::encode_media_header(wire::kUplinkMediaRecord, header, buffer),
-                               Bytes(100));
+    const Payload record(wire::encode_media_header(wire::kUplinkMediaRecord, header, buffer),
+                         Bytes(100));
     for (link::Session* session : std::span(sessions).first(kCallCount)) {
       session->send_record(io::read_clock(), wire::kUplinkMediaRecord, {}, record,
                            {.is_media = true, .reliability = link::Reliability::kRetransmit});

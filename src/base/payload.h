@@ -4,7 +4,7 @@
 
 #include "base/bytes.h"
 
-namespace listcast::link {
+namespace listcast {
 
 // An immutable, reference-counted byte buffer, so that one copy of a packet waits in several
 // sessions' queues. Buffers are recycled through a per-thread pool. All handles to one buffer are
@@ -58,4 +58,4 @@ class Payload {
   Block* block_ = nullptr;
 };
 
-}  // namespace listcast::link
+}  // namespace listcast

@@ -1,8 +1,8 @@
-#include "link/payload.h"
+#include "base/payload.h"
 
 #include <new>
 
-namespace listcast::link {
+namespace listcast {
 namespace {
 
 // Blocks are pooled in multiples of kSizeStep up to kSizeStep * kSizeClassCount bytes.
@@ -71,4 +71,4 @@ void Payload::release_block(Block* block) {
   ++list.count;
 }
 
-}  // namespace listcast::link
+}  // namespace listcast
