@@ -39,5 +39,9 @@ Only raising the threshold for home links: a link that is dead for 1.5 s must ha
 A `client_queue` verdict needs at least as many drops as it reports in that client's session, read below telemetry, and a fault or a queue on the home link. The old check compared no count.
 `slow` on a relay no longer passes for a network rule, and `all_relay_links` needs a fault on every link. The rules for `loss` and `unreachable`, and `lab/check`, are unchanged.
 
+That count was itself wrong in seeds 13024816 and 14016883, whose verdicts were correct. The check took a fall of the counter for a new session, and so missed a new session that had
+already dropped more than the old one. In the first seed one session dropped 2 records at 1.5 s, and its successor 9, 2 and 14 from 10.5 s. The relay reported 25. The check counted 2, 7, 2 and 14,
+and failed when the first two left its memory of 20 s. The second seed has 1, then 2, 1 and 1. Printing the session ids showed it, and the check now compares them.
+
 **Cost.** A dead home link is listed about 0.7 to 1 s later (from the thresholds, not measured). A link between relays with different keys is listed a few seconds later, and each outage notice has an answer.
 `slow` on `all_relay_links` also appears for a site's bottleneck, if no other relay shares the site.

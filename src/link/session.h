@@ -137,6 +137,8 @@ class Session {
   bool receives_frequently() const { return liveness_.receives_frequently(); }
   Duration get_keepalive_interval() const { return keepalive_interval_; }
 
+  // Random, and unique among the sessions of its endpoint.
+  uint32_t get_id() const { return id_; }
   uint8_t get_slot() const { return link::get_slot(id_); }
   ByteView get_credential() const { return credential_; }
   const SocketAddress& get_peer_address() const { return peer_address_; }

@@ -30,8 +30,8 @@ foreach(seed 6008352 6013214 6030894 7005576 7023803 7031182 7060523 7096146)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})
 endforeach()
 # Known issues (README.md).
-set(failing_seeds 11030421 12002604 11024829 13007342 13021546 13021892 13001913 13024816)
-set(failed_promises C5 C5 P5 Q5 Q5 Q5 P2 P7)
+set(failing_seeds 11030421 12002604 11024829 13007342 13021546 13021892 13001913)
+set(failed_promises C5 C5 P5 Q5 Q5 Q5 P2)
 foreach(seed promise IN ZIP_LISTS failing_seeds failed_promises)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed} --expect-failure ${promise})
 endforeach()
@@ -45,6 +45,10 @@ foreach(seed 799 3006274 6011706)
 endforeach()
 # A full home link drops nothing, but delays video in the relay's queue, or is silent for a second.
 foreach(seed 3009037 7009245 7089047)
+  add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})
+endforeach()
+# Two successive sessions of one client drop video in their queues.
+foreach(seed 13024816 14016883)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})
 endforeach()
 # The probes of an avoided link have suppressed its keepalive.

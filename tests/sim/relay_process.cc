@@ -136,13 +136,11 @@ void RelayProcess::record_queue_drops(const relay::RelayCore& core) {
   core.get_attachments().visit_sessions(
       [&](const telemetry::Hop& client, const link::Session& session) {
         ClientQueue& queue = client_queues_[client];
+        if (std::exchange(queue.session_id, session.get_id()) != session.get_id())
+          queue.drop_count = 0;
         const uint64_t count = session.get_statistics().dropped_record_count;
-        const uint64_t previous_count = std::exchange(queue.drop_count, count);
-        // A new session's counter starts at 0.
-        if (count != previous_count) {
-          queue.drops.emplace_back(get_world().get_time(),
-                                   count > previous_count ? count - previous_count : count);
-        }
+        const uint64_t increment = count - std::exchange(queue.drop_count, count);
+        if (increment > 0) queue.drops.emplace_back(get_world().get_time(), increment);
       });
 }
 

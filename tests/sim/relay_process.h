@@ -60,7 +60,8 @@ class RelayProcess final : public Process {
   };
 
   struct ClientQueue {
-    // The counter of the client's current session.
+    // The client's current session and its counter.
+    uint32_t session_id = 0;
     uint64_t drop_count = 0;
     std::vector<std::pair<SimTime, uint64_t>> drops;
   };
