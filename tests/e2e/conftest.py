@@ -4,7 +4,10 @@ To run one file by hand: python3 -m pytest tests/e2e/test_cli.py
 """
 
 import contextlib
+import fcntl
 import os
+import shutil
+import subprocess
 from pathlib import Path
 from typing import Any, Callable, Iterator
 
@@ -57,6 +60,20 @@ def namespace() -> Iterator[NetworkNamespace]:
         pytest.skip("network namespaces need CAP_SYS_ADMIN")
     with contextlib.closing(private_namespace), private_namespace.enter():
         yield private_namespace
+
+
+@pytest.fixture(scope="session")
+def livekit_packages() -> Path:
+    """A directory whose node_modules has LiveKit's pinned npm packages."""
+    directory = Path(__file__).parent / "livekit"
+    lock_path = directory / "package-lock.json"
+    installed_path = directory / "node_modules" / ".installed-lock.json"
+    with lock_path.open() as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)  # Test files run in parallel.
+        if not installed_path.exists() or installed_path.read_text() != lock_path.read_text():
+            subprocess.run(["npm", "ci", "--silent", "--ignore-scripts"], cwd=directory, check=True)
+            shutil.copy(lock_path, installed_path)
+    return directory
 
 
 @pytest.fixture

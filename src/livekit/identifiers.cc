@@ -1,0 +1,54 @@
+#include "livekit/identifiers.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+namespace listcast::livekit {
+namespace {
+
+// By TrackSource.
+constexpr std::array<std::string_view, 5> kSourceLabels{"", "camera", "microphone", "screen",
+                                                        "screen-audio"};
+
+}  // namespace
+
+std::string format_room_sid(uint64_t call_id) {
+  return fmt::format("RM_{:016x}", call_id);
+}
+
+std::string format_participant_sid(uint32_t member_id) {
+  return fmt::format("PA_{}", member_id);
+}
+
+std::string format_track_sid(uint32_t member_id, std::string_view label) {
+  if (!label.empty() && std::ranges::count(kSourceLabels, label) > 0)
+    return fmt::format("TR_{}_{}", member_id, label);
+  return fmt::format("TR_{}_x{}", member_id, absl::WebSafeBase64Escape(std::string(label)));
+}
+
+std::optional<TrackKey> parse_track_sid(const std::string& sid) {
+  const std::vector<std::string> parts = absl::StrSplit(sid, absl::MaxSplits('_', 2));
+  TrackKey key;
+  if (parts.size() != 3 || !absl::SimpleAtoi(parts[1], &key.member_id)) return std::nullopt;
+  if (!parts[2].starts_with('x') || !absl::WebSafeBase64Unescape(parts[2].substr(1), &key.label))
+    key.label = parts[2];
+  if (format_track_sid(key.member_id, key.label) != sid) return std::nullopt;
+  return key;
+}
+
+std::string_view get_source_label(proto::TrackSource source) {
+  return proto::TrackSource_IsValid(source) ? kSourceLabels.at(source) : "";
+}
+
+proto::TrackSource get_label_source(std::string_view label) {
+  const auto* entry = std::ranges::find(kSourceLabels, label.substr(0, label.find(':')));
+  if (entry == kSourceLabels.end()) return proto::UNKNOWN;
+  return static_cast<proto::TrackSource>(entry - kSourceLabels.begin());
+}
+
+}  // namespace listcast::livekit

@@ -1,0 +1,29 @@
+// Maps members and track labels to LiveKit's identifiers and sources. Every node derives the same.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "livekit/models.pb.h"
+
+namespace listcast::livekit {
+
+struct TrackKey {
+  uint32_t member_id = 0;
+  std::string label;
+};
+
+std::string format_room_sid(uint64_t call_id);
+std::string format_participant_sid(uint32_t member_id);
+// The result is a token of SDP, whatever the bytes of `label`.
+std::string format_track_sid(uint32_t member_id, std::string_view label);
+// Returns nothing unless `sid` is a result of format_track_sid.
+std::optional<TrackKey> parse_track_sid(const std::string& sid);
+
+// Returns an empty label for an unknown source.
+std::string_view get_source_label(proto::TrackSource source);
+// Further tracks of one source have a suffix, as in "camera:2".
+proto::TrackSource get_label_source(std::string_view label);
+
+}  // namespace listcast::livekit
