@@ -33,7 +33,7 @@ io::SpawnOptions configure_janus(const TrialOptions& options, uint16_t http_port
       "general: {{ plugins_folder = \"{0}/plugins\"; transports_folder = \"{0}/transports\";\n"
       "  debug_level = 2; session_timeout = 0; interface = \"127.0.0.1\"; event_loops = {1} }}\n"
       "nat: {{ ice_lite = true; ice_enforce_list = \"{2}\" }}\n",
-      directory.string(), options.janus_event_loop_count, kPrivateInterface);
+      directory.string(), options.janus_event_loop_count, get_private_interface());
   std::ofstream(directory / "janus.transport.http.jcfg") << fmt::format(
       "general: {{ http = true; ip = \"127.0.0.1\"; port = {}; base_path = \"/janus\" }}\n",
       http_port);
