@@ -44,3 +44,13 @@ def test_trial_delivers_verified_audio_and_video(forwarder: str, tmp_path: Path)
     assert result["audio_loss_percent"] < 50
     assert result["delivered_pps"] > AUDIO_PACKETS_PER_SECOND
     assert result["cpu_cores"] > 0
+
+
+@pytest.mark.usefixtures("namespace")
+@pytest.mark.parametrize("offload", ["on", "off"])
+def test_trial_behind_veth_counts_the_receive_stack(offload: str, tmp_path: Path) -> None:
+    arguments = f"trial --veth-offload {offload} --calls 2 --warmup 0.5 --duration 1"
+    result = run_benchmark(arguments, tmp_path)
+    assert result["invalid_count"] == 0
+    assert result["loss_percent"] < 50
+    assert result["receive_stack_cores"] > 0
