@@ -24,3 +24,14 @@ Each test fails without its fix.
 
 In the first row the verdict names the hop that costs the receiver its video, so leaving it out would hide real loss (P6). The check rejects it because it also wants a drop or a fault in the
 client's *uplink*. It is [unchanged](bug-verdicts-beside-queues.md#the-wider-check-is-undone).
+
+## A verdict 20 s after the last drop (seed 14017374 at `70b5cf48`)
+
+A relay link had a `loss` verdict for 3 datagrams, 20.1 s after its last drop. A trace of the link's samples showed 78 gaps, of which 75 settled within 5 s and 3 only after 10 s.
+A link's counters are the sum of its sessions, and a session's gaps settle only with its next datagram, which an idle data session sends when it closes. Two faults followed:
+
+- `GapLog` abandons a gap after eight samples. When an abandoned gap settled after all, it looked like a new one, and got the current date.
+- `LossWindow` put settled loss into its newest bucket whatever its date, so the window kept it for 12 s from then.
+
+Settled gaps are now taken from the abandoned ones first, and loss goes into a bucket that leaves the window within 15 s of the drop. Putting all loss into the bucket of its
+drop was rejected without a trial: the newest second would never show loss, and link avoidance reads short sums. `LossLeavesTheWindowWithin15SecondsHoweverLateItSettles` fails without the fix.

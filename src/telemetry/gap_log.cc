@@ -21,8 +21,12 @@ uint64_t subtract_common_count(uint64_t& left, uint64_t& right) {
 }  // namespace
 
 uint64_t GapLog::count_new_gaps(const Gaps& gaps) {
-  abandoned_count_ = std::min(abandoned_count_, gaps.unsettled_count);
-  uint64_t remaining_count = gaps.settled_count + gaps.unsettled_count - abandoned_count_;
+  // Abandoned gaps that are no longer open have settled, or else were filled.
+  const uint64_t closed_count = abandoned_count_ - std::min(abandoned_count_, gaps.unsettled_count);
+  abandoned_count_ -= closed_count;
+  settling_abandoned_count_ = std::min(closed_count, gaps.settled_count);
+  uint64_t remaining_count =
+      gaps.settled_count + gaps.unsettled_count - abandoned_count_ - settling_abandoned_count_;
   // A datagram is seldom overtaken for long, so the filled gaps are taken to be the newest.
   for (Range& range : ranges_) {
     for (uint64_t* count : {&range.discarded_count, &range.gap_count}) {
@@ -46,6 +50,7 @@ void GapLog::discard_gaps() {
 }
 
 uint64_t GapLog::settle_gaps(uint64_t settled_count, uint64_t max_lost_count, RawLoss& loss) {
+  subtract_common_count(settling_abandoned_count_, settled_count);
   uint64_t total_count = 0;
   auto range = ranges_.begin();
   for (; range != ranges_.end(); ++range) {
@@ -55,7 +60,7 @@ uint64_t GapLog::settle_gaps(uint64_t settled_count, uint64_t max_lost_count, Ra
     const bool is_open = range->gap_count + range->discarded_count > 0;
     if (is_open && lost_count == 0) break;
     total_count += lost_count;
-    if (lost_count > 0) loss.raw.add(range->drop_time, 0, lost_count);
+    if (lost_count > 0) loss.raw.add_settled_loss(range->drop_time, lost_count);
     loss.periods.add_sample(range->period, {std::exchange(range->datagram_count, 0), lost_count},
                             std::exchange(range->residual, {}));
     if (is_open) break;

@@ -48,6 +48,8 @@ class GapLog {
   std::vector<Range> ranges_;
   // The open gaps that have not settled in time, such as those of a closed session in a link's sum.
   uint64_t abandoned_count_ = 0;
+  // Those of them that the current sample settles. They have no date, and are no loss.
+  uint64_t settling_abandoned_count_ = 0;
 };
 
 // When the datagrams that the peer has not reported yet were sent.

@@ -40,6 +40,16 @@ class LossWindow {
     if (lost_count > 0) last_loss_time_ = std::max(last_loss_time_, now);
   }
 
+  // Adds the loss of datagrams that an earlier call has counted as sent. It goes to the newest
+  // bucket, unless that would keep it in the window for over 15 s from `drop_time`.
+  void add_settled_loss(TimePoint drop_time, uint64_t lost_count) {
+    const int64_t second = std::min(newest_second_, get_second(drop_time + 15s) - kWindowSeconds);
+    if (second <= newest_second_ - kWindowSeconds) return;
+    uint32_t& count = buckets_[second % kWindowSeconds].lost;
+    count = add_saturating(count, lost_count);
+    last_loss_time_ = std::max(last_loss_time_, drop_time);
+  }
+
   // Returns the time since loss was last added, at most the length of the window.
   Duration get_loss_age(TimePoint now) const {
     return now - std::max(last_loss_time_, now - kWindowSeconds * 1s);

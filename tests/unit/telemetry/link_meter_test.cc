@@ -34,6 +34,33 @@ TEST(LossDateTest, LossThatSettlesAfterALongReorderAllowanceIsDatedAtItsFirstDro
   EXPECT_EQ(loss.period.end, start_time + 2s);
 }
 
+// The gaps of a relay link's idle data session settle only with its next datagram, while the
+// link's other sessions may have traffic.
+TEST(LossDateTest, LossLeavesTheWindowWithin15SecondsHoweverLateItSettles) {
+  for (const uint64_t datagram_count : {0, 100}) {
+    for (Duration delay = 1s; delay <= 20s; delay += kSampleInterval) {
+      SCOPED_TRACE(testing::Message() << datagram_count << " datagrams, " << to_seconds(delay));
+      const TimePoint gap_time{100s};
+      LinkMeter meter({}, /*is_client=*/false);
+      link::SessionStatistics statistics;
+      for (TimePoint now = gap_time - 2s; now <= gap_time + 30s; now += kSampleInterval) {
+        const uint64_t count = now <= gap_time || now == gap_time + delay ? 100 : datagram_count;
+        statistics.inbound.expected_count += count;
+        statistics.inbound.received_count += count - (now == gap_time ? 3 : 0);
+        statistics.inbound.lost_count += now == gap_time + delay ? 3 : 0;
+        meter.add_sample(now, {statistics, true}, {}, now);
+        const uint64_t lost_count = meter.get_inbound().raw.get_sum(now).lost;
+        if (now == gap_time + delay && delay <= link::kMaxResultAge) {
+          ASSERT_EQ(lost_count, 3);
+        } else if (now >= gap_time + 15s) {
+          ASSERT_EQ(lost_count, 0);
+        }
+      }
+      EXPECT_LE(meter.get_inbound().periods.get_latest().period.end, gap_time);
+    }
+  }
+}
+
 // One stream of datagrams, whose receiver's counters reach its sender after `report_delay`.
 class LossyStream {
  public:
