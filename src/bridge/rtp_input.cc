@@ -112,7 +112,12 @@ void RtpInput::update_statistics() {
       {&InboundStatistics::other_payload_type_count,
        "dropped a packet of a second payload type; a track has one codec"},
       {&InboundStatistics::undecodable_keyframe_count,
-       "an H.264 keyframe arrived before any parameter sets; make the encoder send them in band"}};
+       "an H.264 keyframe arrived before any parameter sets; make the encoder send them in band"},
+      {&InboundStatistics::b_slice_count,
+       "the H.264 stream has B-frames, which browsers cannot play; give ffmpeg -bf 0"},
+      {&InboundStatistics::high_profile_count,
+       "the H.264 profile is above Baseline, so a browser that decodes only Baseline gets no "
+       "video; give ffmpeg -profile:v baseline -pix_fmt yuv420p"}};
   const InboundStatistics current = translator_.get_statistics();
   for (const auto& [counter, text] : kWarnings) {
     if (std::exchange(statistics_.*counter, current.*counter) == 0 && current.*counter > 0) {

@@ -57,6 +57,18 @@ FrameType classify_vp8_payload(ByteView payload) {
                                                             : FrameType::kDeltaFrame;
 }
 
+uint64_t read_vp8_pixel_count(ByteView payload) {
+  constexpr std::array<uint8_t, 3> kStartCode = {0x9d, 0x01, 0x2a};
+  constexpr uint16_t kSizeMask = 0x3fff;
+  if (classify_vp8_payload(payload) != FrameType::kKeyframe) return 0;
+  ByteReader reader(payload);
+  read_vp8_descriptor(reader);
+  reader.read_bytes(3);  // The frame tag (RFC 6386, section 9.1)
+  if (!std::ranges::equal(reader.read_bytes(kStartCode.size()), kStartCode)) return 0;
+  const uint64_t width = reader.read<uint16_t>() & kSizeMask;
+  return width * (reader.read<uint16_t>() & kSizeMask);
+}
+
 std::vector<Bytes> split_vp8_payload(ByteView payload, size_t max_size) {
   constexpr uint8_t kStartBit = 0x10;
   ByteReader reader(payload);

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "listcast/types.h"
+#include "rtp/h264_syntax.h"
 
 namespace listcast::rtp {
 
@@ -17,6 +18,8 @@ FrameType classify_vp8_payload(ByteView payload);
 // Shortens the descriptor to its first byte, and returns the new payload, which ends like the old.
 // Each simulcast layer counts its own pictures, so a decoder would take a switch for a loss.
 ByteView remove_vp8_picture_indexes(MutableBytes payload);
+// Returns 0 unless `payload` starts a keyframe.
+uint64_t read_vp8_pixel_count(ByteView payload);
 // RFC 6184, packetization modes 0 and 1.
 FrameType classify_h264_payload(ByteView payload);
 
@@ -34,18 +37,19 @@ struct Codec {
   uint32_t clock_rate;
   std::string_view rtp_map;
   std::string_view format_parameters;
-  // Both are null for audio, where every packet is a frame.
+  // These are null for audio, where every packet is a frame.
   FrameType (*classify_payload)(ByteView payload) = nullptr;
   std::vector<Bytes> (*split_payload)(ByteView payload, size_t max_size) = nullptr;
+  uint64_t (*read_pixel_count)(ByteView payload) = nullptr;
   bool has_parameter_sets = false;
 };
 
 inline constexpr std::array kCodecs = {
     Codec{"opus", TrackKind::kAudio, 111, 48000, "opus/48000/2", ""},
     Codec{"vp8", TrackKind::kVideo, 96, 90000, "VP8/90000", "", classify_vp8_payload,
-          split_vp8_payload},
+          split_vp8_payload, read_vp8_pixel_count},
     Codec{"h264", TrackKind::kVideo, 97, 90000, "H264/90000", "packetization-mode=1",
-          classify_h264_payload, split_h264_payload, true},
+          classify_h264_payload, split_h264_payload, read_h264_pixel_count, true},
 };
 
 // Returns null for a codec that is not in kCodecs.

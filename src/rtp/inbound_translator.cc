@@ -48,8 +48,11 @@ void InboundTranslator::handle_packet(TimePoint now, Packet packet, bool starts_
   // The track also carries RTCP, which RFC 5761 tells apart by the payload type.
   if (packet.payload_type >= 64 && packet.payload_type < 96)
     packet.payload_type = codec_.payload_type;
-  if (codec_.has_parameter_sets && parameter_sets_.add_payload(packet.timestamp, packet.payload)) {
-    insert_parameter_sets(now, packet);
+  if (codec_.has_parameter_sets) {
+    statistics_.b_slice_count += starts_b_slice(packet.payload);
+    statistics_.high_profile_count += find_h264_profile(packet.payload) > H264Profile::kBaseline;
+    if (parameter_sets_.add_payload(packet.timestamp, packet.payload))
+      insert_parameter_sets(now, packet);
   }
   marker_.add_packet(rewriter_.rewrite_packet(now, packet));
   has_unreported_media_ = true;

@@ -18,6 +18,10 @@ struct InboundStatistics {
   uint64_t other_payload_type_count = 0;
   // H.264 IDR frames before any parameter set. They are passed on.
   uint64_t undecodable_keyframe_count = 0;
+  // H.264 that browsers may not play, which is passed on too: packets that start a B slice, and
+  // sequence parameter sets of a profile above Baseline.
+  uint64_t b_slice_count = 0;
+  uint64_t high_profile_count = 0;
 };
 
 // Translates what encoders send to one port into the payloads of a track: one continuous RTP stream

@@ -7,7 +7,6 @@ namespace {
 
 // IPv4, UDP and the SRTP tag.
 constexpr size_t kPacketOverhead = 44;
-constexpr size_t kTransportSequenceOffset = 17;
 constexpr size_t kMaxUnreportedCount = 8192;
 constexpr Duration kMaxBacklog = 500ms;
 constexpr Duration kBurstDuration = 2ms;
@@ -154,7 +153,8 @@ void Downlink::transmit_packet(TimePoint now, const SharedPacket& packet) {
   const uint32_t size = packet->datagram.size() + kPacketOverhead;
   if (packet->has_transport_sequence) {
     ++sent_count_;
-    ByteWriter(MutableBytes(packet->datagram).subspan(kTransportSequenceOffset))
+    // The extension starts at byte 12, and its first value after a header of 1 or 2 bytes.
+    ByteWriter(MutableBytes(packet->datagram).subspan(packet->datagram[12] == 0xbe ? 17 : 18))
         .write(htobe16(next_sequence_++));
     sent_packets_.push_back({{now.time_since_epoch(), {}, size}, packet, packet->ssrc});
     if (sent_packets_.size() > kMaxUnreportedCount) sent_packets_.pop_front();

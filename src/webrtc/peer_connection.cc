@@ -83,11 +83,18 @@ void PeerConnection::update_receivers(const Offer& offer, const std::set<std::st
       receiver.layers.clear();
     }
     receiver.section = section;
-    if (receiver.layers.empty()) receiver.activity = LayerActivity(section.get_layer_count());
+    if (receiver.layers.empty()) {
+      receiver.activity = LayerActivity(section.get_layer_count());
+      receiver.order = {};
+    }
     for (size_t layer = receiver.layers.size(); layer < section.get_layer_count(); ++layer) {
-      receiver.layers.emplace_back(section.formats.front(), section.extension_ids.audio_level,
-                                   [this, mid, layer](ByteView payload, PacketFlags flags) {
-                                     return handler_.handle_media(now_, mid, layer, payload, flags);
+      receiver.layers.emplace_back(section.formats.front(), section.extension_ids,
+                                   [this, &receiver, layer](ByteView payload, PacketFlags flags) {
+                                     if (flags.is_keyframe)
+                                       update_layer_order({&receiver, layer}, payload);
+                                     return handler_.handle_media(now_, receiver.section.mid,
+                                                                  receiver.order.get_layer(layer),
+                                                                  payload, flags);
                                    });
     }
   }
@@ -191,7 +198,7 @@ std::optional<PeerConnection::LayerId> PeerConnection::find_layer(uint32_t ssrc)
 }
 
 void PeerConnection::update_activity(LayerId layer, const rtp::Packet& packet) {
-  auto& [section, streams, activity] = *layer.receiver;
+  auto& [section, streams, activity, order] = *layer.receiver;
   // Probes and retransmissions continue on a paused layer.
   if (packet.payload.empty() || packet.payload_type != section.formats.front().payload_type ||
       !activity.add_packet(now_, layer.index, packet.has_marker)) {
@@ -200,6 +207,23 @@ void PeerConnection::update_activity(LayerId layer, const rtp::Packet& packet) {
   for (size_t index = 0; index < streams.size(); ++index) {
     if (activity.is_paused(index)) streams[index].cancel_keyframe_request();
   }
+  handler_.handle_layer_change(now_);
+}
+
+void PeerConnection::update_layer_order(LayerId layer, ByteView payload) {
+  auto& [section, streams, activity, order] = *layer.receiver;
+  const std::optional<rtp::Packet> packet = rtp::parse_packet(payload);
+  if (streams.size() == 1 || !packet) return;
+  const uint64_t pixel_count = section.formats.front().codec->read_pixel_count(packet->payload);
+  if (pixel_count == 0) return;
+  const LayerOrder previous_order = order;
+  order.add_keyframe(layer.index, pixel_count);
+  if (order.get_layer(layer.index) == previous_order.get_layer(layer.index)) return;
+  for (size_t index = 0; index < streams.size(); ++index) {
+    if (index != layer.index && order.get_layer(index) != previous_order.get_layer(index))
+      streams[index].restart_video();
+  }
+  request_time_ = now_;
   handler_.handle_layer_change(now_);
 }
 
@@ -288,7 +312,8 @@ void PeerConnection::send_keepalive() {
 
 void PeerConnection::request_keyframe(TimePoint now, const std::string& mid, size_t layer) {
   if (is_layer_paused(mid, layer)) return;
-  receivers_.at(mid).layers.at(layer).request_keyframe();
+  Receiver& receiver = receivers_.at(mid);
+  receiver.layers.at(receiver.order.get_stream_index(layer)).request_keyframe();
   request_time_ = now;
 }
 
@@ -300,7 +325,8 @@ bool PeerConnection::receives_video() const {
 
 bool PeerConnection::is_layer_paused(const std::string& mid, size_t layer) const {
   const auto entry = receivers_.find(mid);
-  return entry != receivers_.end() && entry->second.activity.is_paused(layer);
+  return entry != receivers_.end() &&
+         entry->second.activity.is_paused(entry->second.order.get_stream_index(layer));
 }
 
 void PeerConnection::set_uplink_limit(TimePoint now, uint64_t bits_per_second) {
@@ -328,6 +354,8 @@ void PeerConnection::send_packet(TimePoint now, SourceId source, const PacketVie
   if (stream->send_packet(now, packet, codec)) {
     handler_.handle_keyframe_request(now, {source.member_id, packet.track_id});
   }
+  if (const std::string cause = stream->take_decoding_problem(); !cause.empty())
+    handler_.handle_undecodable_video(source, cause);
   if (const std::optional<rtp::SenderReport> report = stream->take_sender_report()) {
     transport_.send_packet(rtp::RtcpWriter(*report, senders_.at(source).stream_id).get_datagram());
   }

@@ -5,6 +5,7 @@
 
 #include "webrtc/arrival_log.h"
 #include "webrtc/layer_activity.h"
+#include "webrtc/layer_order.h"
 #include "webrtc/receive_stream.h"
 #include "webrtc/send_stream.h"
 #include "webrtc/srtp_transport.h"
@@ -40,6 +41,8 @@ class PeerConnection {
     virtual void handle_keyframe_request(TimePoint now, SourceId track) = 0;
     // A result of is_layer_paused has changed. It precedes the media of a layer that resumes.
     virtual void handle_layer_change(TimePoint now) = 0;
+    // The browser cannot play `source`, for the reason `cause`. Called once per subscription.
+    virtual void handle_undecodable_video(SourceId /*source*/, const std::string& /*cause*/) {}
   };
 
   PeerConnection(LocalTransport transport, BatchSink sink, Handler& handler, Counters& counters);
@@ -87,8 +90,10 @@ class PeerConnection {
  private:
   struct Receiver {
     MediaSection section;
+    // Both are indexed like `section.rids`.
     std::deque<ReceiveStream> layers;
     LayerActivity activity{1};
+    LayerOrder order;
   };
 
   struct LayerId {
@@ -119,6 +124,7 @@ class PeerConnection {
   void learn_stream_name(const rtp::Packet& packet);
   std::optional<LayerId> find_layer(uint32_t ssrc);
   void update_activity(LayerId layer, const rtp::Packet& packet);
+  void update_layer_order(LayerId layer, ByteView payload);
   void remove_ended_streams(const Offer& offer);
   SendStream* find_ready_stream(SourceId source);
   void repair_packet(uint32_t ssrc, uint16_t sequence);

@@ -22,9 +22,10 @@ constexpr size_t kSequenceOffset = 2;
 
 }  // namespace
 
-ReceiveStream::ReceiveStream(const PayloadFormat& format, uint8_t audio_level_id, Sink sink)
+ReceiveStream::ReceiveStream(const PayloadFormat& format, const ExtensionIds& extension_ids,
+                             Sink sink)
     : format_(format),
-      audio_level_id_(audio_level_id),
+      extension_ids_(extension_ids),
       sink_(std::move(sink)),
       translator_(*format.codec, std::bind_front(&ReceiveStream::handle_payload, this)) {
   if (format.codec->kind == TrackKind::kAudio)
@@ -74,8 +75,7 @@ bool ReceiveStream::handle_packet(TimePoint now, rtp::Packet packet) {
 void ReceiveStream::add_packet(TimePoint now, rtp::Packet packet) {
   // The ids of the other extensions mean nothing outside this connection.
   rtp::ExtensionWriter extension;
-  const ByteView level = rtp::find_extension_element(packet.extension, audio_level_id_);
-  if (level.size() == 1) extension.add_element(rtp::kTrackAudioLevelId, level);
+  import_extensions(packet.extension, extension_ids_, extension);
   if (uplink_loss_ > 0) extension.add_element(rtp::kTrackUplinkLossId, {&uplink_loss_, 1});
   packet.extension = extension.get_extension();
   packet.payload_type = format_.codec->payload_type;
@@ -150,6 +150,11 @@ void ReceiveStream::handle_sender_report(TimePoint now, const rtp::SenderReport&
 
 void ReceiveStream::request_keyframe() {
   needs_keyframe_ = format_.codec->kind == TrackKind::kVideo;
+}
+
+void ReceiveStream::restart_video() {
+  is_interrupted_ = forwarded_sequence_.has_value();
+  if (is_interrupted_) request_keyframe();
 }
 
 void ReceiveStream::handle_timeout(TimePoint now, rtp::RtcpWriter& writer) {

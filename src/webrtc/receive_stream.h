@@ -16,7 +16,7 @@ class ReceiveStream {
   // accepted packet continues the sequence numbers. For video, it starts a keyframe.
   using Sink = std::function<bool(ByteView payload, PacketFlags flags)>;
 
-  ReceiveStream(const PayloadFormat& format, uint8_t audio_level_id, Sink sink);
+  ReceiveStream(const PayloadFormat& format, const ExtensionIds& extension_ids, Sink sink);
 
   // Takes media, RED and retransmissions. Returns false for another payload type.
   bool handle_packet(TimePoint now, rtp::Packet packet);
@@ -25,6 +25,8 @@ class ReceiveStream {
   void set_uplink_loss(uint8_t fraction) { uplink_loss_ = fraction; }
   // The request is repeated, ever less often, until a keyframe starts.
   void request_keyframe();
+  // Withholds video up to the next keyframe, which it requests.
+  void restart_video();
   void cancel_keyframe_request() { needs_keyframe_ = false; }
 
   // Adds the retransmission and keyframe requests that are due to `writer`.
@@ -48,7 +50,7 @@ class ReceiveStream {
   Duration get_repair_timeout() const;
 
   const PayloadFormat format_;
-  const uint8_t audio_level_id_;
+  const ExtensionIds extension_ids_;
   const Sink sink_;
   rtp::InboundTranslator translator_;
   std::optional<uint32_t> ssrc_;

@@ -10,8 +10,6 @@
 #include <memory>
 #include <utility>
 
-#include "rtp/header_extension.h"
-
 namespace listcast::webrtc {
 namespace {
 
@@ -24,19 +22,6 @@ constexpr int kStartKbps = 700;
 // A browser's section with all of its codecs has about 150 lines and 40 formats.
 constexpr size_t kMaxSectionLineCount = 512;
 constexpr size_t kMaxLineFieldCount = 131;
-
-struct ExtensionType {
-  std::string_view uri;
-  uint8_t ExtensionIds::*id;
-};
-
-constexpr ExtensionType kExtensionTypes[] = {
-    {"urn:ietf:params:rtp-hdrext:sdes:mid", &ExtensionIds::mid},
-    {"urn:ietf:params:rtp-hdrext:sdes:rtp-stream-id", &ExtensionIds::rid},
-    {"urn:ietf:params:rtp-hdrext:sdes:repaired-rtp-stream-id", &ExtensionIds::repaired_rid},
-    {"http://www.ietf.org/id/draft-holmer-rmcat-transport-wide-cc-extensions-01",
-     &ExtensionIds::transport_sequence},
-    {"urn:ietf:params:rtp-hdrext:ssrc-audio-level", &ExtensionIds::audio_level}};
 
 template <typename Element>
 std::vector<const Element*> list_elements(const osip_list_t& list) {
@@ -102,51 +87,101 @@ void check_identifier(std::string_view name, const std::string& text) {
                              kMaxIdentifierSize, text));
 }
 
+// Returns the value of `name` in an fmtp line (RFC 4855, section 3), or an empty string.
+std::string find_parameter(const std::string& parameters, const char* name) {
+  for (const absl::string_view parameter : absl::StrSplit(parameters, ';')) {
+    const std::pair<absl::string_view, absl::string_view> parts =
+        absl::StrSplit(parameter, absl::MaxSplits('=', 1));
+    if (absl::EqualsIgnoreCase(absl::StripAsciiWhitespace(parts.first), name))
+      return std::string(absl::StripAsciiWhitespace(parts.second));
+  }
+  return "";
+}
+
+// RFC 6184, section 8.1. Returns profile_idc and the constraint flags, or 0 for an invalid value.
+uint16_t read_profile_id(const std::string& parameters) {
+  const std::string text = find_parameter(parameters, "profile-level-id");
+  uint32_t value = 0x42000a;
+  return text.empty() || (text.size() == 6 && absl::SimpleHexAtoi(text, &value)) ? value >> 8 : 0;
+}
+
+// Leaves one H.264 format per profile. A browser sends the first, which most receivers decode.
+void select_h264_formats(std::vector<PayloadFormat>& formats) {
+  const auto is_h264 = [](const PayloadFormat& format) { return format.codec->has_parameter_sets; };
+  const auto first = std::ranges::find_if(formats, is_h264);
+  const auto last = std::stable_partition(first, formats.end(), is_h264);
+  std::ranges::stable_sort(first, last, {}, [](const PayloadFormat& format) {
+    constexpr uint16_t kConstrainedBaselineFlag = 0x40;
+    return std::pair(format.profile,
+                     (read_profile_id(format.parameters) & kConstrainedBaselineFlag) == 0);
+  });
+  formats.erase(std::ranges::unique(first, last, {}, &PayloadFormat::profile).begin(), last);
+}
+
 std::vector<PayloadFormat> read_formats(const sdp_media_t& media) {
   std::array<std::string, 128> encodings;
   std::array<std::string, 128> parameters;
   for (const auto& [type, value] : list_attributes(media.a_attributes, "rtpmap")) {
     encodings[parse_payload_type(type)] = value;
   }
+  std::array<std::optional<uint8_t>, 128> rtx_payload_types;
   for (const auto& [type, value] : list_attributes(media.a_attributes, "fmtp")) {
     parameters[parse_payload_type(type)] = value;
+    if (const std::string original = find_parameter(value, "apt"); !original.empty())
+      rtx_payload_types[parse_payload_type(original)] = parse_payload_type(type);
   }
   std::vector<PayloadFormat> formats;
   for (const char* text : list_elements<char>(media.m_payloads)) {
     const uint8_t type = parse_payload_type(text);
     const auto* codec = std::ranges::find_if(rtp::kCodecs, [&](const rtp::Codec& candidate) {
-      return absl::EqualsIgnoreCase(encodings[type], std::string(candidate.rtp_map)) &&
-             parameters[type].find(candidate.format_parameters) != std::string::npos;
+      return absl::EqualsIgnoreCase(encodings[type], std::string(candidate.rtp_map));
     });
-    if (codec == rtp::kCodecs.end() ||
-        std::ranges::count(formats, codec, &PayloadFormat::codec) > 0)
+    if (codec == rtp::kCodecs.end()) continue;
+    PayloadFormat format{codec, type, rtx_payload_types[type], parameters[type]};
+    if (codec->has_parameter_sets) {
+      const uint16_t profile_id = read_profile_id(format.parameters);
+      format.profile = rtp::classify_h264_profile(profile_id >> 8, profile_id);
+      if (format.profile == rtp::H264Profile::kOther ||
+          find_parameter(format.parameters, "packetization-mode") != "1") {
+        continue;
+      }
+    } else if (std::ranges::count(formats, codec, &PayloadFormat::codec) > 0) {
       continue;
-    PayloadFormat& format = formats.emplace_back(PayloadFormat{codec, type, {}, parameters[type]});
+    }
     if (codec->kind == TrackKind::kAudio) {
       format.parameters = "minptime=10;useinbandfec=1;usedtx=1";
       const auto* red = std::ranges::find(parameters, fmt::format("{0}/{0}", type));
       if (red != parameters.end()) format.red_payload_type = red - parameters.begin();
     }
-    const auto* rtx = std::ranges::find_if(
-        parameters, [prefix = fmt::format("apt={};", type)](const std::string& value) {
-          return (value + ';').starts_with(prefix);
-        });
-    if (rtx != parameters.end()) format.rtx_payload_type = rtx - parameters.begin();
+    formats.push_back(std::move(format));
   }
+  select_h264_formats(formats);
   return formats;
 }
 
-ExtensionIds read_extension_ids(const osip_list_t& attributes) {
-  ExtensionIds ids;
-  for (const auto& [key, uri] : list_attributes(attributes, "extmap")) {
+// Adds to `ids`, because a section inherits the session's attributes.
+void read_extension_ids(const osip_list_t& attributes, ExtensionIds& ids) {
+  for (const auto& [key, value] : list_attributes(attributes, "extmap")) {
+    const std::string_view uri = std::string_view(value).substr(0, value.find(' '));
     const auto* type = std::ranges::find(kExtensionTypes, uri, &ExtensionType::uri);
     const uint32_t id = parse_number(key.substr(0, key.find('/')), "an extension id", UINT16_MAX);
-    if (type != std::end(kExtensionTypes) && id <= rtp::kMaxExtensionId) ids.*type->id = id;
+    if (type != std::end(kExtensionTypes) && id <= UINT8_MAX) ids.*type->id = id;
   }
-  return ids;
+  ids.allows_mixed_forms |= !list_attributes(attributes, "extmap-allow-mixed").empty();
 }
 
-MediaSection read_section(const sdp_media_t& media) {
+std::string describe_first_format(const sdp_media_t& media, const std::string& first_format) {
+  std::string text;
+  for (const char* name : {"rtpmap", "fmtp"}) {
+    for (const auto& [type, value] : list_attributes(media.a_attributes, name)) {
+      if (type == first_format) text += fmt::format("a={}:{} {}\r\n", name, type, value);
+    }
+  }
+  if (!list_attributes(media.a_attributes, "sctp-port").empty()) text += "a=sctp-port:5000\r\n";
+  return text;
+}
+
+MediaSection read_section(const sdp_media_t& media, const ExtensionIds& session_extension_ids) {
   const auto list_values = [&](std::string_view name) {
     return list_attributes(media.a_attributes, name);
   };
@@ -155,8 +190,9 @@ MediaSection read_section(const sdp_media_t& media) {
                        copy_text(static_cast<char*>(osip_list_get(&media.m_payloads, 0)))};
   for (const auto& value : list_values("mid")) section.mid = value.first;
   check_identifier("mid", section.mid);
-  const bool is_stopped = copy_text(media.m_port) == "0" && !has_attribute("bundle-only");
-  if (is_stopped || (section.media != "audio" && section.media != "video")) return section;
+  section.is_stopped = copy_text(media.m_port) == "0" && !has_attribute("bundle-only");
+  section.first_format_attributes = describe_first_format(media, section.first_format);
+  if (section.is_stopped || (section.media != "audio" && section.media != "video")) return section;
 
   section.can_send = !has_attribute("recvonly") && !has_attribute("inactive");
   section.can_receive = !has_attribute("sendonly") && !has_attribute("inactive");
@@ -167,7 +203,9 @@ MediaSection read_section(const sdp_media_t& media) {
   std::erase_if(section.formats, [&](const PayloadFormat& format) {
     return (format.codec->kind == TrackKind::kAudio) != (section.media == "audio");
   });
-  section.extension_ids = read_extension_ids(media.a_attributes);
+  section.extension_ids = session_extension_ids;
+  read_extension_ids(media.a_attributes, section.extension_ids);
+  if (section.formats.empty()) return section;
   for (const auto& [rid, direction] : list_values("rid")) {
     check_identifier("rid", rid);
     if (direction.starts_with("send")) section.rids.push_back(rid);
@@ -242,6 +280,11 @@ std::string format_section(const MediaSection& section, const SectionAnswer& ans
     attributes += format_payload(format, section);
     if (answer.is_receiving) break;
   }
+  std::string format_list = fmt::to_string(fmt::join(types, " "));
+  if (types.empty()) {
+    format_list = section.first_format;
+    attributes = section.first_format_attributes;
+  }
   if (section.measures_round_trip) attributes += "a=rtcp-xr:rcvr-rtt=all\r\n";
   // Chromium omits from its later sections any extension that an answer has omitted.
   for (const ExtensionType& type : kExtensionTypes) {
@@ -253,7 +296,7 @@ std::string format_section(const MediaSection& section, const SectionAnswer& ans
   return fmt::format(
       "m={} 9 {} {}\r\nc=IN IP4 0.0.0.0\r\na=mid:{}\r\na=setup:passive\r\n"
       "a=rtcp-mux\r\na=rtcp-rsize\r\n{}{}",
-      section.media, section.protocol, fmt::join(types, " "), section.mid, attributes,
+      section.media, section.protocol, format_list, section.mid, attributes,
       format_direction(section, answer));
 }
 
@@ -285,16 +328,18 @@ Offer parse_offer(const std::string& text) {
   }
   Offer offer;
   read_fingerprint(message->a_attributes, offer);
-  offer.mixes_extensions = !list_attributes(message->a_attributes, "extmap-allow-mixed").empty();
+  read_extension_ids(message->a_attributes, offer.extension_ids);
+  const ExtensionIds session_extension_ids = offer.extension_ids;
   for (const sdp_media_t* media : media_list) {
     read_fingerprint(media->a_attributes, offer);
-    MediaSection section = read_section(*media);
+    MediaSection section = read_section(*media, session_extension_ids);
     if (std::ranges::count(offer.sections, section.mid, &MediaSection::mid) > 0) {
       throw SdpError(fmt::format("two sections have the mid {}", section.mid));
     }
     for (const ExtensionType& type : kExtensionTypes) {
       if (const uint8_t id = section.extension_ids.*type.id) offer.extension_ids.*type.id = id;
     }
+    offer.extension_ids.allows_mixed_forms |= section.extension_ids.allows_mixed_forms;
     offer.sections.push_back(std::move(section));
   }
   if (offer.fingerprint.empty()) throw SdpError("the offer has no sha-256 fingerprint");
@@ -307,7 +352,9 @@ std::string format_answer(const Offer& offer, std::span<const SectionAnswer> ans
   std::string bundle;
   for (size_t index = 0; index < offer.sections.size(); ++index) {
     const MediaSection& section = offer.sections[index];
-    if (section.formats.empty()) {
+    // The first section carries the bundled transport, and Chromium refuses an answer that rejects
+    // it. Without a supported format it is inactive instead.
+    if (section.formats.empty() && (section.is_stopped || !bundle.empty())) {
       sections += fmt::format("m={} 0 {} {}\r\nc=IN IP4 0.0.0.0\r\na=mid:{}\r\na=inactive\r\n",
                               section.media, section.protocol, section.first_format, section.mid);
       continue;
@@ -323,7 +370,7 @@ std::string format_answer(const Offer& offer, std::span<const SectionAnswer> ans
     bundle += ' ' + section.mid;
   }
   // Without it, Chromium restarts its encoders, with a keyframe, at every negotiation.
-  const char* mixing = offer.mixes_extensions ? "a=extmap-allow-mixed\r\n" : "";
+  const char* mixing = offer.extension_ids.allows_mixed_forms ? "a=extmap-allow-mixed\r\n" : "";
   return fmt::format(
       "v=0\r\no=- 1 {} IN IP4 0.0.0.0\r\ns=-\r\nt=0 0\r\na=ice-lite\r\na=group:BUNDLE{}\r\n"
       "a=msid-semantic: WMS *\r\na=ice-ufrag:{}\r\na=ice-pwd:{}\r\na=fingerprint:sha-256 "

@@ -7,6 +7,7 @@
 
 #include "base/socket_address.h"
 #include "rtp/codec.h"
+#include "webrtc/header_extensions.h"
 
 namespace listcast::webrtc {
 
@@ -17,21 +18,14 @@ class SdpError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-// The ids of RTP header extensions; 0 for one that is not offered.
-struct ExtensionIds {
-  uint8_t mid = 0;
-  uint8_t rid = 0;
-  uint8_t repaired_rid = 0;
-  uint8_t transport_sequence = 0;
-  uint8_t audio_level = 0;
-};
-
 struct PayloadFormat {
   const rtp::Codec* codec = nullptr;
   uint8_t payload_type = 0;
   std::optional<uint8_t> rtx_payload_type;
   std::string parameters;
   std::optional<uint8_t> red_payload_type;
+  // Baseline for the other codecs.
+  rtp::H264Profile profile = rtp::H264Profile::kBaseline;
 
   friend bool operator==(const PayloadFormat&, const PayloadFormat&) = default;
 };
@@ -46,12 +40,16 @@ struct MediaSection {
   bool can_receive = true;
   // Whether it sends reference times (RFC 3611), to learn the round-trip time as a receiver.
   bool measures_round_trip = false;
-  // One per supported codec, in the browser's order. Empty for a section that is rejected.
+  // One per supported codec, in the browser's order, and for H.264 one per profile, the lowest
+  // first. Empty for a section that carries no media.
   std::vector<PayloadFormat> formats;
   ExtensionIds extension_ids;
-  // The simulcast layers, if any.
+  // The simulcast layers, if any, in the order of the offer.
   std::vector<std::string> rids;
   std::vector<uint32_t> ssrcs;
+  bool is_stopped = false;
+  // The rtpmap and fmtp lines of `first_format`, or the sctp-port line.
+  std::string first_format_attributes;
 
   size_t get_layer_count() const { return std::max<size_t>(rids.size(), 1); }
 };
@@ -61,8 +59,6 @@ struct Offer {
   std::string fingerprint;
   // Of all sections together.
   ExtensionIds extension_ids;
-  // Whether the browser may use the two-byte form of extensions too (RFC 8285, section 6).
-  bool mixes_extensions = false;
   std::vector<MediaSection> sections;
 
   // Throws SdpError if there is no such section, or it is rejected.

@@ -1,6 +1,6 @@
 #include "webrtc/send_stream.h"
 
-#include "rtp/header_extension.h"
+#include <fmt/format.h>
 
 namespace listcast::webrtc {
 namespace {
@@ -35,13 +35,10 @@ SendStream::~SendStream() {
 }
 
 bool SendStream::send_packet(TimePoint now, const PacketView& packet, const rtp::Codec& codec) {
-  const auto format = std::ranges::find(formats_, &codec, &PayloadFormat::codec);
-  if (format == formats_.end()) {
-    ++counters_.unknown_stream_count;
-    return false;
-  }
   idle_start_time_ = now;
   idle_request_count_ = 0;
+  const PayloadFormat* format = select_format(packet, codec);
+  if (format == nullptr) return false;
   if (codec.kind == TrackKind::kVideo && !admit_video(packet)) {
     translator_.handle_gap({.track_id = packet.track_id, .reason = GapReason::kSkipped});
     return admit_keyframe_request(now);
@@ -65,6 +62,34 @@ bool SendStream::send_packet(TimePoint now, const PacketView& packet, const rtp:
     sender_report_->ssrc = ssrc_;
   }
   return false;
+}
+
+const PayloadFormat* SendStream::select_format(const PacketView& packet, const rtp::Codec& codec) {
+  rtp::H264Profile profile = rtp::H264Profile::kBaseline;
+  const auto media = codec.has_parameter_sets ? rtp::parse_packet(packet.payload) : std::nullopt;
+  if (media) {
+    if (const auto found = rtp::find_h264_profile(media->payload)) profile_ = found;
+    // A delimiter that precedes the parameter sets would start its frame with another payload type.
+    if (!profile_ && codec.classify_payload(media->payload) == rtp::FrameType::kUndetermined)
+      return nullptr;
+    profile = profile_.value_or(profile);
+    if (profile > rtp::H264Profile::kBaseline && rtp::starts_b_slice(media->payload))
+      report_decoding_problem("the H.264 stream has B-frames");
+  }
+  const auto format = std::ranges::find_if(formats_, [&](const PayloadFormat& candidate) {
+    return candidate.codec == &codec && candidate.profile >= profile;
+  });
+  if (format != formats_.end()) return &*format;
+  ++counters_.unknown_stream_count;
+  if (profile > rtp::H264Profile::kBaseline) {
+    report_decoding_problem(fmt::format("the offer has no format for H.264 of the {} profile",
+                                        rtp::get_profile_name(profile)));
+  }
+  return nullptr;
+}
+
+void SendStream::report_decoding_problem(std::string cause) {
+  if (!std::exchange(has_decoding_problem_, true)) decoding_problem_ = std::move(cause);
 }
 
 bool SendStream::admit_keyframe_request(TimePoint now) {
@@ -237,7 +262,7 @@ bool SendStream::retransmit_packet(TimePoint now, HistoryEntry& entry) {
                                        original->timestamp,
                                        ssrc_ + 1,
                                        {},
-                                       {},
+                                       original->extension,
                                        payload});
     copy->ssrc = ssrc_;
     copy->sequence = original->sequence;
@@ -269,11 +294,13 @@ SharedPacket SendStream::create_padding() {
 
 SharedPacket SendStream::encode_packet(rtp::Packet packet) const {
   rtp::ExtensionWriter extension;
+  if (extension_ids_.requires_two_byte_form()) extension.use_two_byte_form();
   extension.add_element(extension_ids_.transport_sequence, std::array<uint8_t, 2>{});
-  const ByteView level = rtp::find_extension_element(packet.extension, rtp::kTrackAudioLevelId);
-  if (level.size() == 1) extension.add_element(extension_ids_.audio_level, level);
+  export_extensions(packet.extension, extension_ids_, extension);
   extension.add_element(extension_ids_.mid, as_bytes(mid_));
-  packet.extension = extension.get_extension();
+  // A retransmission has the translated extension of its original.
+  if (packet.ssrc == ssrc_ || packet.extension.empty())
+    packet.extension = extension.get_extension();
   packet.sources = {};
   return std::make_shared<OutgoingPacket>(OutgoingPacket{rtp::encode_packet(packet), packet.ssrc,
                                                          packet.sequence,

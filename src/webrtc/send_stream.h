@@ -45,6 +45,8 @@ class SendStream {
   std::optional<rtp::SenderReport> take_sender_report() {
     return std::exchange(sender_report_, std::nullopt);
   }
+  // Returns the first reason why the browser cannot play the video once, or else an empty string.
+  std::string take_decoding_problem() { return std::exchange(decoding_problem_, {}); }
 
   uint32_t get_ssrc() const { return ssrc_; }
   // The layer that the browser gets.
@@ -62,6 +64,9 @@ class SendStream {
     int retransmission_count = 0;
   };
 
+  // Returns null if the browser has offered no format that decodes the stream.
+  const PayloadFormat* select_format(const PacketView& packet, const rtp::Codec& codec);
+  void report_decoding_problem(std::string cause);
   // Drops whole frames, from an overload to the next keyframe.
   bool admit_video(const PacketView& packet);
   void suspend_video(VideoState cause) { video_state_ = std::max(video_state_, cause); }
@@ -95,6 +100,10 @@ class SendStream {
   std::optional<rtp::SenderReport> sender_report_;
   rtp::RedEncoder red_encoder_;
   bool accepts_duplicates_ = true;
+  // Of the last sequence parameter set.
+  std::optional<rtp::H264Profile> profile_;
+  bool has_decoding_problem_ = false;
+  std::string decoding_problem_;
 
   // The track whose frame has not ended.
   std::optional<uint8_t> open_frame_track_id_;

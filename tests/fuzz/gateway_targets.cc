@@ -59,10 +59,13 @@ void forward_datagrams(ByteView input) {
   webrtc::Counters counters;
   webrtc::Downlink downlink([](ByteView) {}, [] { return nullptr; });
   webrtc::SendStream sender(kSection, 2, downlink, counters);
-  webrtc::ReceiveStream receiver(kSection.formats[0], 1, [&](ByteView payload, PacketFlags flags) {
-    sender.send_packet(now, {.flags = flags, .payload = payload}, *kSection.formats[0].codec);
-    return true;
-  });
+  webrtc::ReceiveStream receiver(
+      kSection.formats[0],
+      {.audio_level = 1, .orientation = 2, .color_space = 4, .capture_time = 5},
+      [&](ByteView payload, PacketFlags flags) {
+        sender.send_packet(now, {.flags = flags, .payload = payload}, *kSection.formats[0].codec);
+        return true;
+      });
   webrtc::ArrivalLog arrivals;
   split_parts(input, [&](ByteView part) {
     if (const auto request = webrtc::BindingRequest::parse(part)) {

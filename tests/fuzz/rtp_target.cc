@@ -14,6 +14,7 @@ std::vector<Bytes> make_datagrams() {
   }
   append_part(input, rtp::RtcpWriter(rtp::SenderReport{2}, "a").add_picture_loss(2).get_datagram(),
               "");
+  append_part(input, Bytes{0x67, 0x64, 0x00, 0x1f, 0xac, 0xd9, 0x40, 0x50, 0x05, 0xbb}, "");
   return {input};
 }
 
@@ -29,6 +30,7 @@ void translate_datagrams(ByteView input) {
     });
     split_parts(input, [&](ByteView part) {
       inbound.handle_datagram(now, part);
+      if (codec.read_pixel_count != nullptr) codec.read_pixel_count(part);
       unfiltered_outbound.translate_packet(now, {.payload = part});
       inbound.handle_timeout(now += part.size() * 1ms);
     });

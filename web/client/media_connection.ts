@@ -13,6 +13,9 @@ const NO_MEMBER_ID = 0;
 // Firefox retains stopped transceivers, and each adds about 1 ms to every later negotiation.
 const MAX_STOPPED_TRANSCEIVER_COUNT = 400;
 const VIDEO_CODECS = ["vp8", "h264"];
+const H264_BASELINE_IDC = 66;
+const H264_HIGH_IDC = 100;
+const H264_CONSTRAINED_FLAG = 0x40;
 
 export interface MediaOptions {
   /** For example `{ encodedInsertableStreams: true }`. `bundlePolicy` is always `max-bundle`. */
@@ -33,13 +36,34 @@ export interface MediaConnectionHost {
   listRemoteTracks(): RemoteTrack[];
 }
 
-function listCapabilities(kind: string, names: string[]): RTCRtpCapabilities["codecs"] {
-  const codecs = RTCRtpReceiver.getCapabilities(kind)?.codecs ?? [];
-  return codecs.filter(({ mimeType, sdpFmtpLine = "" }) => {
-    const type = mimeType.toLowerCase();
-    const isBaseline = ["mode=1", "42e01f"].every((text) => sdpFmtpLine.includes(text));
-    return names.includes(type) && (type !== "video/h264" || isBaseline);
-  });
+/** Returns profile_idc and the constraint flags (RFC 6184), or nothing unless the mode is 1. */
+function readH264Profile(formatParameters = ""): { idc: number; flags: number } | undefined {
+  const parameters = new URLSearchParams(formatParameters.toLowerCase().replace(/;\s*/g, "&"));
+  if (parameters.get("packetization-mode") !== "1") return undefined;
+  const id = parseInt(parameters.get("profile-level-id") ?? "42000a", 16);
+  return { idc: id >> 16, flags: (id >> 8) & 0xff };
+}
+
+/** Of H.264, a sender gets one Baseline format, and a receiver also its High profiles. */
+function listCapabilities(
+  kind: string,
+  names: string[],
+  isReceiver = false,
+): RTCRtpCapabilities["codecs"] {
+  const codecs = (RTCRtpReceiver.getCapabilities(kind)?.codecs ?? []).filter(({ mimeType }) =>
+    names.includes(mimeType.toLowerCase()),
+  );
+  const h264Formats = codecs
+    .filter(({ mimeType }) => mimeType.toLowerCase() === "video/h264")
+    .map((codec) => ({ codec, profile: readH264Profile(codec.sdpFmtpLine) }));
+  const baselineFormats = h264Formats.filter(({ profile }) => profile?.idc === H264_BASELINE_IDC);
+  const baseline =
+    baselineFormats.find(({ profile }) => (profile?.flags ?? 0) & H264_CONSTRAINED_FLAG) ??
+    baselineFormats[0];
+  const unusedFormats = h264Formats.filter(
+    (format) => format !== baseline && !(isReceiver && (format.profile?.idc ?? 0) >= H264_HIGH_IDC),
+  );
+  return codecs.filter((codec) => !unusedFormats.some((format) => format.codec === codec));
 }
 
 export function supportsVideoCodec(name: string): boolean {
@@ -48,7 +72,10 @@ export function supportsVideoCodec(name: string): boolean {
 
 /** Offering all of a browser's codecs for 11 senders would exceed the size limit of a message. */
 function selectCodecs(transceiver: RTCRtpTransceiver, names: string[]): RTCRtpTransceiver {
-  transceiver.setCodecPreferences(listCapabilities(transceiver.receiver.track.kind, names));
+  const { direction, receiver } = transceiver;
+  transceiver.setCodecPreferences(
+    listCapabilities(receiver.track.kind, names, direction === "recvonly"),
+  );
   return transceiver;
 }
 

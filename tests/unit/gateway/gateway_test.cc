@@ -97,7 +97,7 @@ TEST(ConnectionTableTest, StandbyBecomesActiveAlthoughASavedJoinExceedsTheLimit)
 
 TEST(QualityMeterTest, NamesTheWorstHopOfEachMember) {
   QualityMeter meter;
-  webrtc::ReceiveStream stream({rtp::find_codec("opus"), 111}, 0,
+  webrtc::ReceiveStream stream({rtp::find_codec("opus"), 111}, {},
                                [&](ByteView payload, PacketFlags) {
                                  meter.count_packet({.sender_id = 2, .payload = payload}, 0);
                                  return true;

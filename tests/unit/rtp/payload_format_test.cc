@@ -3,12 +3,13 @@
 #include "base/random.h"
 #include "rtp/codec.h"
 #include "rtp/red.h"
+#include "tests/support/h264_units.h"
 
 namespace listcast::rtp {
 namespace {
 
-using testing::ElementsAre;
-using testing::IsEmpty;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
 
 TEST(SplitPayloadTest, OnlyFirstVp8FragmentStartsFrame) {
   EXPECT_THAT(
@@ -25,6 +26,25 @@ TEST(SplitPayloadTest, H264UnitsAggregatesAndFragmentsBecomeFragments) {
               ElementsAre(Bytes{0x7c, 0x05, 1, 2}, Bytes{0x7c, 0x45, 3, 4}));
   // STAP-B belongs to the interleaved mode.
   EXPECT_THAT(split_h264_payload(Bytes{0x19, 1, 2, 3, 4}, 4), IsEmpty());
+}
+
+TEST(H264SyntaxTest, ReadsProfileAndSize) {
+  EXPECT_EQ(find_h264_profile(testing::kBaselineSps), H264Profile::kBaseline);
+  EXPECT_EQ(find_h264_profile(testing::kHighSps), H264Profile::kHigh);
+  EXPECT_EQ(find_h264_profile(testing::kHigh444Sps), H264Profile::kHigh444);
+  EXPECT_EQ(find_h264_profile(testing::kPSlice), std::nullopt);
+  EXPECT_EQ(read_h264_pixel_count(testing::kBaselineSps), 320 * 192);
+  EXPECT_EQ(read_h264_pixel_count(testing::kHighSps), 1280 * 720);
+  EXPECT_EQ(read_h264_pixel_count(testing::kHigh444Sps), 640 * 480);
+  EXPECT_EQ(read_h264_pixel_count(ByteView(testing::kHighSps).first(7)), 0);
+}
+
+TEST(H264SyntaxTest, FindsBSlicesInUnitsAggregatesAndFirstFragments) {
+  EXPECT_TRUE(starts_b_slice(testing::kBSlice));
+  EXPECT_TRUE(starts_b_slice(Bytes{0x18, 0, 2, 0x09, 0x50, 0, 2, 0x01, 0x9e}));
+  EXPECT_TRUE(starts_b_slice(Bytes{0x1c, 0x81, 0x9e}));
+  EXPECT_FALSE(starts_b_slice(Bytes{0x1c, 0x01, 0x9e}));
+  EXPECT_FALSE(starts_b_slice(testing::kPSlice));
 }
 
 TEST(RedTest, EncodesTheFormatOfRfc2198) {

@@ -76,12 +76,18 @@ class BrowserStub : public PeerConnection::Handler {
   }
 
  private:
-  bool handle_media(TimePoint, const std::string&, size_t, ByteView payload, PacketFlags) override {
+  bool handle_media(TimePoint, const std::string&, size_t layer, ByteView payload,
+                    PacketFlags) override {
+    last_layer = layer;
     if (!is_muted) track_payloads.emplace_back(payload.begin(), payload.end());
     return !is_muted;
   }
   void handle_keyframe_request(TimePoint, SourceId) override { ++keyframe_request_count; }
   void handle_layer_change(TimePoint) override { ++layer_change_count; }
+
+  void handle_undecodable_video(SourceId, const std::string& cause) override {
+    decoding_problems.push_back(cause);
+  }
 
   void store_batch(ByteView batch, size_t datagram_size) {
     for (ByteReader reader(batch); reader.get_remaining_size() > 0;) {
@@ -101,6 +107,8 @@ class BrowserStub : public PeerConnection::Handler {
   Counters counters;
   PeerConnection connection{{}, std::bind_front(&BrowserStub::store_batch, this), *this, counters};
   std::vector<Bytes> track_payloads;
+  size_t last_layer = 0;
+  std::vector<std::string> decoding_problems;
   Duration read_delay{};
   bool is_muted = false;
   int keyframe_request_count = 0;

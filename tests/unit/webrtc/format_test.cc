@@ -37,6 +37,56 @@ TEST(SdpTest, ErrorsNameTheDefect) {
   }
 }
 
+std::string append_video_section(const std::vector<std::string>& h264_parameters) {
+  std::string types;
+  std::string attributes;
+  for (int type = 100; const std::string& parameters : h264_parameters) {
+    types += fmt::format(" {}", type);
+    attributes += fmt::format("a=rtpmap:{0} H264/90000\r\na=fmtp:{0} {1}\r\n", type++, parameters);
+  }
+  return fmt::format("{}m=video 9 UDP/TLS/RTP/SAVPF{}\r\na=mid:2\r\n{}", testing::kWebRtcOffer,
+                     types, attributes);
+}
+
+TEST(SdpTest, H264IsMatchedByProfileAndModeAndConstrainedBaselineComesFirst) {
+  const Offer offer = parse_offer(append_video_section(
+      {"packetization-mode=1;profile-level-id=640c34", "profile-level-id=42e034",
+       "packetization-mode=1;profile-level-id=42001f",
+       "Profile-Level-Id=42E034; Packetization-Mode=1", "packetization-mode=10",
+       "packetization-mode=1;profile-level-id=64001f", "packetization-mode=1;profile-level-id=x"}));
+  EXPECT_THAT(offer.sections[2].formats,
+              ElementsAre(::testing::Field(&PayloadFormat::payload_type, 103),
+                          ::testing::Field(&PayloadFormat::payload_type, 100)));
+}
+
+TEST(SdpTest, FirstSectionWithoutASupportedFormatStillCarriesTheTransport) {
+  const std::pair<const char*, const char*> cases[] = {
+      {"m=application 9 UDP/DTLS/SCTP webrtc-datachannel", "a=sctp-port:5000"},
+      {"m=video 9 UDP/TLS/RTP/SAVPF 98", "a=rtpmap:98 VP9/90000"}};
+  for (const auto& [media_line, attribute] : cases) {
+    std::string text = testing::kWebRtcOffer;
+    text.insert(text.find("m="), fmt::format("{}\r\na=mid:x\r\n{}\r\n", media_line, attribute));
+    const std::string answer =
+        format_answer(parse_offer(text), std::vector<SectionAnswer>(3), {}, 1);
+    EXPECT_THAT(answer, HasSubstr("BUNDLE x 0 1\r"));
+    const size_t start = answer.find("m=");
+    EXPECT_THAT(answer.substr(start, answer.find("\nm=", start) - start),
+                ::testing::AllOf(::testing::StartsWith(media_line), HasSubstr(attribute),
+                                 HasSubstr("a=inactive"), HasSubstr("a=candidate")));
+  }
+}
+
+TEST(SdpTest, AnswerKeepsExtensionIdsAbove14AndThoseOfTheSession) {
+  const std::string offer =
+      absl::StrReplaceAll(testing::kWebRtcOffer,
+                          {{"extmap:3 ", "extmap:200 "},
+                           {"t=0 0\r\n", "t=0 0\r\na=extmap:15 urn:3gpp:video-orientation\r\n"}});
+  const std::string answer =
+      format_answer(parse_offer(offer), std::vector<SectionAnswer>(2), {}, 1);
+  EXPECT_THAT(answer, HasSubstr("a=extmap:200 http"));
+  EXPECT_THAT(answer, HasSubstr("a=extmap:15 urn:3gpp"));
+}
+
 TEST(TransportFeedbackTest, ReadsRunLengthAndVectorChunks) {
   const Bytes body = {0, 5, 0, 4, 0, 0, 1, 9, 0x40, 1, 0x98, 0, 0xff, 0xfc, 8, 4};
   const rtp::TransportFeedback expected{5, 9, {63ms, std::nullopt, 65ms, 66ms}};

@@ -83,8 +83,8 @@ class StreamTest : public ::testing::Test {
   Downlink downlink_{std::bind_front(&StreamTest::transmit_packet, this),
                      [this] { return sender_.create_padding(); }};
   SendStream sender_{section_, 10, downlink_, counters_};
-  ReceiveStream receiver_{section_.formats[0], 0,
-                          std::bind_front(&StreamTest::deliver_packet, this)};
+  ReceiveStream receiver_{
+      section_.formats[0], {}, std::bind_front(&StreamTest::deliver_packet, this)};
   ArrivalLog arrivals_;
   SeededRandom random_{1};
   int upstream_loss_percent_ = 0;
