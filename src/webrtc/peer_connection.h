@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "rtp/source_packet.h"
 #include "webrtc/arrival_log.h"
 #include "webrtc/layer_activity.h"
 #include "webrtc/layer_order.h"
@@ -82,6 +83,10 @@ class PeerConnection {
   // Both ignore a source without a subscription.
   void send_packet(TimePoint now, SourceId source, const PacketView& packet,
                    const rtp::Codec& codec);
+  void send_packet(TimePoint now, SourceId source, const rtp::SourcePacket& packet,
+                   const rtp::Codec& codec) {
+    send_packet(now, source, packet.get_view(), codec);
+  }
   void handle_gap(SourceId source, const Gap& gap);
   // See SendStream::admit_idle_keyframe_request. False without a subscription that is ready.
   bool admit_idle_keyframe_request(TimePoint now, SourceId source);
