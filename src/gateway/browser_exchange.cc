@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <nlohmann/json.hpp>
-
 namespace listcast::gateway {
 namespace {
 
@@ -115,14 +113,14 @@ const proto::BrowserData* BrowserExchange::find_data(uint32_t member_id) const {
   return data ? &*data : nullptr;
 }
 
-nlohmann::json BrowserExchange::take_receipts() {
-  auto receipts = nlohmann::json::array();
+std::vector<Receipt> BrowserExchange::take_receipts() {
+  std::vector<Receipt> receipts;
   for (auto& [member_id, peer] : peers_) {
     if (ignores_messages(member_id, peer)) {
       is_outdated_ |= !std::exchange(peer.pending_messages, {}).empty();
-      receipts.push_back({{"member_id", member_id}, {"sequence", nullptr}});
+      receipts.push_back({member_id, std::nullopt});
     } else if (peer.data) {
-      receipts.push_back({{"member_id", member_id}, {"sequence", peer.data->received_sequence()}});
+      receipts.push_back({member_id, peer.data->received_sequence()});
     }
   }
   return receipts;

@@ -1,11 +1,11 @@
 #pragma once
 
 #include <deque>
-#include <nlohmann/json_fwd.hpp>
 
 #include "client/client_core.h"
 #include "gateway/browser_data.pb.h"
-#include "gateway/signaling.h"
+#include "gateway/signaling_events.h"
+#include "gateway/signaling_requests.h"
 
 namespace listcast::gateway {
 
@@ -46,9 +46,9 @@ class BrowserExchange {
 
   // Returns null unless the member is known to be a browser.
   const proto::BrowserData* find_data(uint32_t member_id) const;
-  // Returns the list of the `receipts` message, and drops the messages that it reports as
-  // undeliverable. One that was dropped unreported would be confirmed with its successor.
-  nlohmann::json take_receipts();
+  // Also drops the messages that the receipts report as undeliverable.
+  // One that was dropped unreported would be confirmed with its successor.
+  std::vector<Receipt> take_receipts();
 
  private:
   bool ignores_messages(uint32_t member_id, const Peer& peer) const;

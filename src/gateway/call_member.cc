@@ -20,6 +20,12 @@ constexpr double kMinLimitChangeRatio = 0.03;
 
 }  // namespace
 
+template <typename Report>
+void CallMember::send_if_changed(Report event) {
+  auto& reported_event = std::get<std::optional<Report>>(reported_events_);
+  if (reported_event != event) handler_.send_event(reported_event.emplace(std::move(event)));
+}
+
 void CallMember::handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram,
                                  Duration read_delay) {
   now_ = now;
@@ -124,7 +130,7 @@ void CallMember::handle_timeout(TimePoint now) {
   reachability_.update_status(now);
   has_changes_ |= has_outdated_tracks_;
   if (!can_report()) return;
-  send_if_changed({{"type", "speakers"}, {"member_ids", speaker_detector_.list_speakers(now)}});
+  send_if_changed(SpeakersEvent{speaker_detector_.list_speakers(now)});
   if (now >= record_time_) report_record();
   if (now >= quality_report_time_) {
     report_quality();
@@ -143,58 +149,45 @@ void CallMember::exchange_browser_data() {
   has_changes_ |= exchange_.exchange_data(now_, deliveries);
   if (deliveries.empty()) return;
   const std::vector<MemberInfo>& members = core_.get_roster().members;
-  auto messages = nlohmann::json::array();
+  MessagesEvent event;
   for (const auto& [member_id, message] : deliveries) {
     const auto sender = std::ranges::find(members, member_id, &MemberInfo::member_id);
-    messages.push_back({{"member_id", member_id},
-                        {"identity", sender != members.end() ? sender->identity : ""},
-                        {"sequence", message.sequence()},
-                        {"text", message.text()}});
+    event.messages.push_back({member_id, sender != members.end() ? sender->identity : "",
+                              message.sequence(), message.text()});
   }
-  handler_.send_message({{"type", "messages"}, {"messages", std::move(messages)}});
-}
-
-void CallMember::send_if_changed(const nlohmann::json& message) {
-  nlohmann::json& reported_message = reported_messages_[message["type"]];
-  if (reported_message != message) handler_.send_message(reported_message = message);
+  handler_.send_event(std::move(event));
 }
 
 void CallMember::report_changes() {
   has_changes_ = false;
   // An application may send a text as soon as it sees a grant or a member.
-  send_if_changed({{"type", "receipts"}, {"receipts", exchange_.take_receipts()}});
+  send_if_changed(ReceiptsEvent{exchange_.take_receipts()});
   report_participants();
   // After a move without the directory, a member can find only the peers of its record.
   if (get_highest_member_id() > recorded_member_id_) report_record();
-  if (desired_state_)
-    send_if_changed({{"type", "state_applied"}, {"version", desired_state_->version}});
+  if (desired_state_) send_if_changed(StateAppliedEvent{desired_state_->version});
 }
 
 void CallMember::report_participants() {
   const auth::Grants grants = get_grants(member_id_);
-  auto participants = nlohmann::json::array();
+  std::vector<ParticipantDescription> participants;
   has_outdated_tracks_ = false;
   for (const MemberInfo& member : core_.get_roster().members) {
     const uint32_t id = member.member_id;
     if (id == member_id_) continue;
     const bool can_receive = grants.can_subscribe && get_grants(id).can_publish;
     const proto::BrowserData* data = exchange_.find_data(id);
-    participants.push_back(
-        {{"member_id", id},
-         {"identity", member.identity},
-         {"metadata", data != nullptr ? nlohmann::json(data->metadata()) : nullptr},
-         {"tracks", can_receive ? remote_tracks_.describe_sources(id) : nlohmann::json::array()}});
+    ParticipantDescription& participant =
+        participants.emplace_back(ParticipantDescription{id, member.identity});
+    if (data != nullptr) participant.metadata = data->metadata();
+    if (can_receive) participant.tracks = remote_tracks_.describe_sources(id);
     const std::optional<client::PeerStatus> status = core_.find_peer_status(id);
     if (!can_receive || !status || status->has_current_tracks) continue;
-    participants.back()["has_outdated_tracks"] = has_outdated_tracks_ = true;
+    participant.has_outdated_tracks = has_outdated_tracks_ = true;
   }
-  send_if_changed({{"type", "grants"},
-                   {"roster_version", core_.get_roster().version},
-                   {"publish", grants.can_publish},
-                   {"subscribe", grants.can_subscribe}});
-  send_if_changed({{"type", "participants"},
-                   {"roster_version", core_.get_roster().version},
-                   {"participants", std::move(participants)}});
+  send_if_changed(
+      GrantsEvent{core_.get_roster().version, grants.can_publish, grants.can_subscribe});
+  send_if_changed(ParticipantsEvent{core_.get_roster().version, std::move(participants)});
 }
 
 uint32_t CallMember::get_highest_member_id() const {
@@ -237,23 +230,24 @@ void CallMember::report_quality() {
         others.back().track_ids.insert(source.track_id);
     }
   }
-  nlohmann::json members = quality_meter_.describe_members(
+  std::vector<MemberQuality> members = quality_meter_.describe_members(
       others, member_id_, connection_.get_uplink_loss(), connection_.get_downlink().get_loss());
   const ReachabilityMonitor::Status status = reachability_.get_status();
-  if (status != kReachable) members.front()["quality"] = status == kUnknown ? "unknown" : "lost";
-  if (is_unanswered && !is_answered) members.front()["quality"] = "lost";
-  handler_.send_message({{"type", "quality"}, {"members", members}});
+  if (status != kReachable)
+    members.front().quality = status == kUnknown ? Quality::kUnknown : Quality::kLost;
+  if (is_unanswered && !is_answered) members.front().quality = Quality::kLost;
+  handler_.send_event(QualityEvent{std::move(members)});
   if (status == kUnreachable || status != reported_reachability_) report_reachability();
   // A move would split a complete call if some member cannot follow.
   if (reachability_.is_partitioned() && !reachability_.reaches_all_peers() && !hears_sdk_member)
-    handler_.send_message({{"type", "partitioned"}});
+    handler_.send_event(PartitionedEvent{});
   connection_.announce_uplink_loss(quality_meter_.get_uplink_loss());
 }
 
 void CallMember::report_reachability() {
   reported_reachability_ = reachability_.get_status();
   if (reported_reachability_ == ReachabilityMonitor::Status::kReachable)
-    return handler_.send_message({{"type", "reachable"}});
+    return handler_.send_event(ReachableEvent{});
   handler_.send_error(
       {"isolated", "the gateway reaches no other member, and no relay or no directory majority"},
       "", false);
@@ -263,8 +257,7 @@ void CallMember::report_token_result(const RequestResult& result) {
   const auto entry = pending_token_versions_.extract(result.request_id);
   if (!entry || result.error == ErrorCode::kSuperseded) return;
   const bool is_accepted = result.outcome == RequestOutcome::kSaved;
-  handler_.send_message(
-      {{"type", "token_result"}, {"token_version", entry.mapped()}, {"accepted", is_accepted}});
+  handler_.send_event(TokenResultEvent{entry.mapped(), is_accepted});
   if (!is_accepted) handler_.send_error({to_string(result.error), result.message}, "token", false);
 }
 

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <nlohmann/json.hpp>
-
 #include "gateway/browser_exchange.h"
 #include "gateway/local_tracks.h"
 #include "gateway/quality_meter.h"
@@ -13,13 +11,13 @@
 namespace listcast::gateway {
 
 // A browser's membership: connects a client core to the browser's peer connection, makes the core
-// converge to the browser's desired state, and describes the call in signaling messages. Sans-I/O.
+// converge to the browser's desired state, and describes the call in signaling events. Sans-I/O.
 class CallMember final : private Listener, private VideoScheduler::Receiver {
  public:
   class Handler {
    public:
     virtual ~Handler() = default;
-    virtual void send_message(const nlohmann::json& message) = 0;
+    virtual void send_event(const Event& event) = 0;
     // Whether the browser is behind in reading. Reports then wait, and only the newest is sent.
     virtual bool is_backlogged() const = 0;
     // The scheduler has passed video to the connection, so handle_timeout is due.
@@ -82,8 +80,9 @@ class CallMember final : private Listener, private VideoScheduler::Receiver {
   // Returns the unmuted sources of `member` that the browser may receive, and wants.
   std::vector<TrackInfo> list_expected_sources(const MemberInfo& member) const;
 
-  // Sends `message` unless it equals the previous one of its type.
-  void send_if_changed(const nlohmann::json& message);
+  // Sends `event` unless it equals the previous one of its type.
+  template <typename Report>
+  void send_if_changed(Report event);
   void report_changes();
   void report_participants();
   uint32_t get_highest_member_id() const;
@@ -124,7 +123,7 @@ class CallMember final : private Listener, private VideoScheduler::Receiver {
   size_t layer_count_ = VideoScheduler::kLayerCount;
 
   bool has_changes_ = false;
-  // Whether the last `participants` message had a member with `has_outdated_tracks`.
+  // Whether the last ParticipantsEvent had a member with `has_outdated_tracks`.
   bool has_outdated_tracks_ = false;
   ReachabilityMonitor::Status reported_reachability_ = ReachabilityMonitor::Status::kUnknown;
   TimePoint change_report_time_;
@@ -135,7 +134,10 @@ class CallMember final : private Listener, private VideoScheduler::Receiver {
   // The highest in the latest record.
   uint32_t recorded_member_id_ = UINT32_MAX;
   TimePoint record_renewal_time_;
-  std::map<std::string, nlohmann::json> reported_messages_;  // By type
+  std::tuple<std::optional<StateAppliedEvent>, std::optional<GrantsEvent>,
+             std::optional<ParticipantsEvent>, std::optional<SpeakersEvent>,
+             std::optional<ReceiptsEvent>>
+      reported_events_;
   std::string reported_state_;
 };
 

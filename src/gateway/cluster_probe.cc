@@ -16,9 +16,12 @@ constexpr size_t kRelayCountPerSite = 2;
 
 }  // namespace
 
-ClusterProbe::ClusterProbe(const cluster::ClusterConfig& config, const std::string& call_name,
-                           Random& random)
-    : random_(random) {
+ClusterProbe::ClusterProbe(const GatewayConfig& gateway_config, const std::string& call_name,
+                           Host& host, Random& random)
+    : random_(random),
+      port_(host.open_cluster_port(has_ipv6_nodes(gateway_config),
+                                   std::bind_front(&ClusterProbe::handle_batches, this))) {
+  const cluster::ClusterConfig& config = gateway_config.topology->get_config();
   for (const size_t index : membership::get_call_nodes(config, call_name))
     silent_replicas_.insert(config.directories[index].client_address.advertised);
   max_silent_replica_count_ =
@@ -32,21 +35,21 @@ ClusterProbe::ClusterProbe(const cluster::ClusterConfig& config, const std::stri
   }
 }
 
-std::optional<bool> ClusterProbe::poll_result(TimePoint now) {
-  for (auto batches = socket_.receive_batch(); !batches.empty();
-       batches = socket_.receive_batch()) {
-    for (const ReceivedBatch& batch : batches) {
-      silent_replicas_.erase(batch.source);
-      if (silent_relays_.contains(batch.source)) silent_relays_.clear();
-    }
+void ClusterProbe::handle_batches(TimePoint /*now*/, std::span<const ReceivedBatch> batches) {
+  for (const ReceivedBatch& batch : batches) {
+    silent_replicas_.erase(batch.source);
+    if (silent_relays_.contains(batch.source)) silent_relays_.clear();
   }
+}
+
+std::optional<bool> ClusterProbe::poll_result(TimePoint now) {
   if (silent_relays_.empty() && silent_replicas_.size() <= max_silent_replica_count_) return true;
   if (now < round_time_) return std::nullopt;
   if (++round_count_ > kMaxRoundCount) return false;
   round_time_ = now + kRoundInterval;
   const auto send_pings = [&](link::Channel channel, const std::set<SocketAddress>& nodes) {
     for (const SocketAddress& node : nodes)
-      socket_.send_datagram(node, tunnel::make_ping(channel, random_(), link::kDatagramOverhead));
+      port_->send_datagram(node, tunnel::make_ping(channel, random_(), link::kDatagramOverhead));
   };
   send_pings(link::Channel::kDirectory, silent_replicas_);
   send_pings(link::Channel::kMedia, silent_relays_);

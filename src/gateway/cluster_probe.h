@@ -3,8 +3,8 @@
 #include <set>
 
 #include "base/random.h"
-#include "cluster/cluster_config.h"
-#include "io/udp_socket.h"
+#include "gateway/gateway_config.h"
+#include "gateway/host.h"
 
 namespace listcast::gateway {
 
@@ -12,14 +12,19 @@ namespace listcast::gateway {
 // no client, so it does not disturb a membership that another gateway serves.
 class ClusterProbe {
  public:
-  ClusterProbe(const cluster::ClusterConfig& config, const std::string& call_name, Random& random);
+  ClusterProbe(const GatewayConfig& gateway_config, const std::string& call_name, Host& host,
+               Random& random);
+  ClusterProbe(const ClusterProbe&) = delete;
+  ClusterProbe& operator=(const ClusterProbe&) = delete;
 
   // Call it several times per second, until it returns the result.
   std::optional<bool> poll_result(TimePoint now);
 
  private:
+  void handle_batches(TimePoint now, std::span<const ReceivedBatch> batches);
+
   Random& random_;
-  io::UdpSocket socket_{io::get_wildcard_address()};
+  const std::unique_ptr<ClusterPort> port_;
   std::set<SocketAddress> silent_replicas_;
   size_t max_silent_replica_count_ = 0;
   // Empty once any has answered.

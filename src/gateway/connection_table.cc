@@ -3,8 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
-#include "gateway/signaling.h"
+#include "gateway/signaling_error.h"
 
 namespace listcast::gateway {
 namespace {
@@ -44,7 +45,7 @@ bool ConnectionTable::try_reserve_entry(const Connection& connection, const Key&
   return true;
 }
 
-void ConnectionTable::admit_connection(Connection& connection, const Key& key,
+void ConnectionTable::admit_connection(TimePoint now, Connection& connection, const Key& key,
                                        const Incarnation& incarnation, bool is_leave) {
   const bool is_reserved = reservations_.contains(&connection);
   const size_t previous_count = count_entries(is_leave);
@@ -58,7 +59,8 @@ void ConnectionTable::admit_connection(Connection& connection, const Key& key,
     throw SignalingError("replaced", "the same identity has joined again since this record");
   }
   const Entry previous = std::exchange(entry, {&connection, incarnation, is_leave});
-  if (previous.connection != nullptr) previous.connection->handle_replacement(is_same_incarnation);
+  if (previous.connection != nullptr)
+    previous.connection->handle_replacement(now, is_same_incarnation);
 }
 
 void ConnectionTable::mark_leaving(const Connection& connection) {

@@ -16,7 +16,7 @@ class ConnectionTable {
    public:
     virtual ~Connection() = default;
     // Another connection has taken its entry. It must not call `admit_connection`.
-    virtual void handle_replacement(bool is_same_incarnation) = 0;
+    virtual void handle_replacement(TimePoint now, bool is_same_incarnation) = 0;
   };
 
   struct Key {
@@ -39,8 +39,8 @@ class ConnectionTable {
   // Gives `connection` the entry of `key` instead of its previous one. Throws SignalingError if the
   // table is full, or the entry belongs to a later incarnation. The reservations of others, who
   // have proved nothing yet, do not count. A standby always has room to become active.
-  void admit_connection(Connection& connection, const Key& key, const Incarnation& incarnation,
-                        bool is_leave = false);
+  void admit_connection(TimePoint now, Connection& connection, const Key& key,
+                        const Incarnation& incarnation, bool is_leave = false);
   // Counts the entry of `connection` as a leave, if those have room.
   void mark_leaving(const Connection& connection);
   void remove_connection(const Connection& connection);

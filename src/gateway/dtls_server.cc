@@ -13,18 +13,18 @@ constexpr Duration kPollInterval = 100ms;
 
 struct DtlsServer::State {
   const webrtc::DtlsContext& context;
-  const std::function<void(const Result&)> handle_result;
+  const std::function<void(TimePoint now, const Result&)> handle_result;
   // Only the worker uses these two.
   std::optional<webrtc::DtlsEndpoint> endpoint;
   std::vector<Bytes> datagrams;
 };
 
-DtlsServer::DtlsServer(const webrtc::DtlsContext& context, HandshakeWorker::Strand& strand,
-                       std::function<void(const Result&)> handle_result)
-    : strand_(strand), state_(new State{context, std::move(handle_result)}) {}
+DtlsServer::DtlsServer(const webrtc::DtlsContext& context, JobQueue& jobs,
+                       std::function<void(TimePoint now, const Result&)> handle_result)
+    : jobs_(jobs), state_(new State{context, std::move(handle_result)}) {}
 
 void DtlsServer::handle_datagram(ByteView datagram, const std::string& expected_fingerprint) {
-  if (strand_.get_pending_count() >= kMaxPendingStepCount) return;
+  if (jobs_.get_pending_count() >= kMaxPendingStepCount) return;
   poll_time_ = {};
   post_step([expected_fingerprint,
              bytes = Bytes(datagram.begin(), datagram.end())](webrtc::DtlsEndpoint& endpoint) {
@@ -35,7 +35,7 @@ void DtlsServer::handle_datagram(ByteView datagram, const std::string& expected_
 void DtlsServer::handle_timeout(TimePoint now) {
   if (now < poll_time_) return;
   poll_time_ = now + kPollInterval;
-  if (strand_.get_pending_count() > 0) return;
+  if (jobs_.get_pending_count() > 0) return;
   post_step([](webrtc::DtlsEndpoint& endpoint) {
     endpoint.handle_timeout();
     return std::nullopt;
@@ -44,7 +44,7 @@ void DtlsServer::handle_timeout(TimePoint now) {
 
 void DtlsServer::post_step(
     std::function<std::optional<webrtc::SrtpKeys>(webrtc::DtlsEndpoint&)> step) {
-  strand_.post_job([state = state_, step = std::move(step)] {
+  jobs_.post_job([state = state_, step = std::move(step)] {
     Result result;
     try {
       if (!state->endpoint) {
@@ -58,7 +58,8 @@ void DtlsServer::post_step(
       result.error = error.what();
     }
     result.datagrams = std::exchange(state->datagrams, {});
-    return [state, result = std::move(result)] { state->handle_result(result); };
+    return
+        [state, result = std::move(result)](TimePoint now) { state->handle_result(now, result); };
   });
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "gateway/handshake_worker.h"
+#include "gateway/job_queue.h"
 #include "webrtc/dtls.h"
 
 namespace listcast::gateway {
@@ -18,9 +18,9 @@ class DtlsServer {
     std::optional<std::string> error;
   };
 
-  // `handle_result` runs on the media thread while `strand` exists.
-  DtlsServer(const webrtc::DtlsContext& context, HandshakeWorker::Strand& strand,
-             std::function<void(const Result&)> handle_result);
+  // `handle_result` runs on the media thread while `jobs` exists.
+  DtlsServer(const webrtc::DtlsContext& context, JobQueue& jobs,
+             std::function<void(TimePoint now, const Result&)> handle_result);
 
   // Drops `datagram` if too many wait. The browser repeats its flight.
   void handle_datagram(ByteView datagram, const std::string& expected_fingerprint);
@@ -32,7 +32,7 @@ class DtlsServer {
 
   void post_step(std::function<std::optional<webrtc::SrtpKeys>(webrtc::DtlsEndpoint&)> step);
 
-  HandshakeWorker::Strand& strand_;
+  JobQueue& jobs_;
   const std::shared_ptr<State> state_;
   // kNever before the browser's first datagram.
   TimePoint poll_time_ = kNever;

@@ -16,10 +16,6 @@ namespace {
 // Of this site, and as many of the others.
 constexpr size_t kMaxAlternativeCount = 4;
 
-nlohmann::json describe_gateway(const cluster::GatewayNode& node) {
-  return {{"name", node.name}, {"site", node.site}, {"url", node.get_url()}};
-}
-
 }  // namespace
 
 std::shared_ptr<const GatewayConfig> load_gateway_config(const node::NodeOptions& options,
@@ -51,17 +47,17 @@ std::shared_ptr<const GatewayConfig> load_gateway_config(const node::NodeOptions
   return config;
 }
 
-nlohmann::json describe_gateways(const GatewayConfig& config) {
-  auto gateways = nlohmann::json::array();
-  for (const cluster::GatewayNode& node : config.topology->get_config().gateways) {
-    gateways.push_back(describe_gateway(node));
-  }
+std::vector<const cluster::GatewayNode*> list_gateways(const GatewayConfig& config) {
+  std::vector<const cluster::GatewayNode*> gateways;
+  for (const cluster::GatewayNode& node : config.topology->get_config().gateways)
+    gateways.push_back(&node);
   return gateways;
 }
 
-nlohmann::json describe_alternatives(const GatewayConfig& config, Random& random) {
+std::vector<const cluster::GatewayNode*> list_alternatives(const GatewayConfig& config,
+                                                           Random& random) {
   const std::vector<cluster::GatewayNode>& nodes = config.topology->get_config().gateways;
-  auto gateways = nlohmann::json::array({describe_gateway(config.node)});
+  std::vector<const cluster::GatewayNode*> gateways{&config.node};
   // By whether they are in this site.
   std::array<size_t, 2> counts{};
   const size_t offset = random.draw_below(nodes.size());
@@ -69,9 +65,23 @@ nlohmann::json describe_alternatives(const GatewayConfig& config, Random& random
     const cluster::GatewayNode& node = nodes[(offset + index) % nodes.size()];
     if (node.name != config.node.name &&
         counts[node.site == config.node.site]++ < kMaxAlternativeCount)
-      gateways.push_back(describe_gateway(node));
+      gateways.push_back(&node);
   }
   return gateways;
+}
+
+nlohmann::json describe_gateways(std::span<const cluster::GatewayNode* const> nodes) {
+  auto gateways = nlohmann::json::array();
+  for (const cluster::GatewayNode* node : nodes)
+    gateways.push_back({{"name", node->name}, {"site", node->site}, {"url", node->get_url()}});
+  return gateways;
+}
+
+bool has_ipv6_nodes(const GatewayConfig& config) {
+  const cluster::ClusterConfig& cluster = config.topology->get_config();
+  const auto is_ipv4 = [](const auto& node) { return node.client_address.advertised.is_ipv4(); };
+  return !std::ranges::all_of(cluster.relays, is_ipv4) ||
+         !std::ranges::all_of(cluster.directories, is_ipv4);
 }
 
 size_t count_standby_peers(const GatewayConfig& config) {

@@ -21,11 +21,16 @@ struct GatewayConfig {
 std::shared_ptr<const GatewayConfig> load_gateway_config(const node::NodeOptions& options,
                                                          bool issues_tokens);
 
-// Returns the name, site and URL of each gateway.
-nlohmann::json describe_gateways(const GatewayConfig& config);
+// The results of both point into `config`.
+std::vector<const cluster::GatewayNode*> list_gateways(const GatewayConfig& config);
+// Returns this gateway and a few random others, first of its site. A refusal has to be cheap.
+std::vector<const cluster::GatewayNode*> list_alternatives(const GatewayConfig& config,
+                                                           Random& random);
+// Returns the name, site and URL of each.
+nlohmann::json describe_gateways(std::span<const cluster::GatewayNode* const> nodes);
 
-// The same for this gateway and a few random others, first of its site. A refusal has to be cheap.
-nlohmann::json describe_alternatives(const GatewayConfig& config, Random& random);
+// Whether a relay or a directory node has an IPv6 address for clients.
+bool has_ipv6_nodes(const GatewayConfig& config);
 
 // Returns the number of other gateways that its browsers use as standbys: those of its site, or
 // else all.

@@ -64,7 +64,7 @@ void write_metrics(const GatewayStatus& status, admin::MetricsWriter& writer) {
       {"upstream_loss", counters.upstream_loss_drop_count},
       {"congestion", counters.congestion_drop_count},
       {"overload", counters.overload_drop_count},
-      {"socket_overflow", status.socket_overflow_count + counters.socket_overflow_count}};
+      {"socket_overflow", status.socket_overflow_count}};
   for (const auto& [reason, count] : drops) {
     writer.add_counter("listcast_gateway_dropped_packets_total", "Dropped packets.", count,
                        {{"reason", reason}});

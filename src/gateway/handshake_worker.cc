@@ -59,7 +59,7 @@ RequestClass HandshakeWorker::Entry::get_request_class() const {
   return strand ? strand->request_class : tls_class;
 }
 
-HandshakeWorker::HandshakeWorker(std::function<void(Task)> post_result)
+HandshakeWorker::HandshakeWorker(std::function<void(std::function<void()>)> post_result)
     : post_result_(std::move(post_result)),
       thread_([this](const std::stop_token& stop) { run_jobs(stop); }) {}
 
@@ -130,7 +130,7 @@ void HandshakeWorker::run_jobs(const std::stop_token& stop) {
     if (entry->strand) {
       post_result_([strand = entry->strand, result = entry->job()] {
         --strand->pending_count;
-        if (!strand->is_cancelled) result();
+        if (!strand->is_cancelled) result(io::read_clock());
       });
     } else {
       entry->tls_step(/*is_refused=*/false);

@@ -9,8 +9,7 @@
 #include <optional>
 #include <thread>
 
-#include "base/time.h"
-#include "gateway/request_class.h"
+#include "gateway/job_queue.h"
 #include "http/tls_options.h"
 
 namespace listcast::gateway {
@@ -21,29 +20,25 @@ class HandshakeWorker {
   struct StrandState;
 
  public:
-  using Task = std::function<void()>;
-  // Runs on the worker, and returns what the media thread does with its result. It must not throw.
-  using Job = std::function<Task()>;
+  using Task = JobQueue::Task;
+  using Job = JobQueue::Job;
 
   // After this many more urgent jobs, the oldest one runs, so that none starves.
   static constexpr size_t kMaxOvertakingCount = 3;
   static constexpr size_t kMaxFirstTlsStepCount = 192;
   static constexpr Duration kMaxStandbyHold = 1s;
 
-  // The jobs of one connection, which run and complete in order. Only the media thread uses it.
-  class Strand {
+  // Only the media thread uses it.
+  class Strand final : public JobQueue {
    public:
     explicit Strand(HandshakeWorker& worker);
     Strand(const Strand&) = delete;
     Strand& operator=(const Strand&) = delete;
-    // Discards the waiting jobs, and the result of the running one.
-    ~Strand();
+    ~Strand() override;
 
-    void post_job(Job job);
-    // Applies to the waiting jobs too.
-    void set_request_class(RequestClass request_class);
-    // The jobs whose results have not been handled.
-    size_t get_pending_count() const;
+    void post_job(Job job) override;
+    void set_request_class(RequestClass request_class) override;
+    size_t get_pending_count() const override;
 
    private:
     HandshakeWorker& worker_;
@@ -51,7 +46,7 @@ class HandshakeWorker {
   };
 
   // `post_result` passes a task to the media thread. The thread inherits the caller's signal mask.
-  explicit HandshakeWorker(std::function<void(Task)> post_result);
+  explicit HandshakeWorker(std::function<void(std::function<void()>)> post_result);
 
   // An http::HandshakeRunner. A first step has RequestClass::kUnknown, and a later one kJoin.
   // Beyond kMaxFirstTlsStepCount, the oldest first step is refused on the caller's thread.
@@ -81,7 +76,7 @@ class HandshakeWorker {
   std::optional<Entry> take_entry(const std::stop_token& stop);
   void run_jobs(const std::stop_token& stop);
 
-  const std::function<void(Task)> post_result_;
+  const std::function<void(std::function<void()>)> post_result_;
   mutable std::mutex mutex_;
   std::condition_variable_any condition_;
   std::list<Entry> entries_;  // Oldest first

@@ -1,9 +1,7 @@
 #include "gateway/leave_api.h"
 
-#include <nlohmann/json.hpp>
-
+#include "gateway/json_requests.h"
 #include "gateway/resumption_record.h"
-#include "gateway/signaling.h"
 
 namespace listcast::gateway {
 namespace {

@@ -27,16 +27,23 @@ struct Load {
   Duration round_duration{};
 };
 
+// All are cumulative.
+struct ThreadTimes {
+  Duration cpu_time{};
+  // Waiting for work. Time that the host withholds from a busy thread is in neither duration.
+  Duration idle_time{};
+  // Of the handshake worker, which may have shared the processor and yields it to new members.
+  Duration worker_time{};
+};
+
 // Smooths a media thread's counters into its Load. Sans-I/O.
 class LoadMeter {
  public:
-  // All are cumulative.
+  // All are cumulative. The durations are as in ThreadTimes.
   struct Sample {
     TimePoint time;
     Duration cpu_time{};
-    // Waiting for work. Time that the host withholds from a busy thread is in neither duration.
     Duration idle_time{};
-    // Of the handshake worker, which may have shared the processor and yields it to new members.
     Duration worker_time{};
     uint64_t round_count = 0;
     // From and to browsers.

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "client/client_core.h"
-#include "gateway/signaling.h"
+#include "gateway/signaling_requests.h"
 #include "webrtc/peer_connection.h"
 
 namespace listcast::gateway {

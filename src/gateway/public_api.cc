@@ -65,8 +65,10 @@ http::HttpResponse serve_file(const http::HttpRequest& request) {
 
 void add_public_routes(http::Server& server, const ConfigSource& get_config, bool issues_tokens) {
   server.add_route({.pattern = "/v1/gateways"}, [=](const http::HttpRequest&) {
-    http::HttpResponse response = http::make_json_response(
-        {{"gateways", describe_gateways(*get_config())}, {"issues_tokens", issues_tokens}});
+    const std::shared_ptr<const GatewayConfig> config = get_config();
+    http::HttpResponse response =
+        http::make_json_response({{"gateways", describe_gateways(list_gateways(*config))},
+                                  {"issues_tokens", issues_tokens}});
     // Rooms probe a gateway with this request.
     response.allows_cross_origin_fetch = true;
     return response;

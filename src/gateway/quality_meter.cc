@@ -1,7 +1,6 @@
 #include "gateway/quality_meter.h"
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
 #include <utility>
 
 #include "rtp/header_extension.h"
@@ -16,17 +15,11 @@ constexpr double kDecayRatio = 0.7;
 // In whole intervals between descriptions. A failover is shorter, and so is a pause of Opus DTX.
 constexpr int kMinStallCount = 2;
 
-nlohmann::json describe_member(uint32_t member_id, double loss, const char* hop_kind,
-                               const std::string& hop_name) {
-  nlohmann::json entry = {{"member_id", member_id},
-                          {"quality", "excellent"},
-                          {"loss", loss},
-                          {"lossy_hop", nullptr},
-                          {"stalled_track_ids", nlohmann::json::array()}};
-  if (loss < kMinLossyRatio) return entry;
-  entry["quality"] = loss < kMinPoorRatio ? "good" : "poor";
-  entry["lossy_hop"] = {{"kind", hop_kind}, {"name", hop_name}};
-  return entry;
+MemberQuality describe_member(uint32_t member_id, double loss, const char* hop_kind,
+                              const std::string& hop_name) {
+  if (loss < kMinLossyRatio) return {member_id, Quality::kExcellent, loss};
+  return {member_id, loss < kMinPoorRatio ? Quality::kGood : Quality::kPoor, loss,
+          LossyHop{hop_kind, hop_name}};
 }
 
 }  // namespace
@@ -57,9 +50,10 @@ void QualityMeter::count_loss(uint32_t member_id, uint64_t count) {
   total.lost_count += count;
 }
 
-nlohmann::json QualityMeter::describe_members(const std::vector<Expectation>& others,
-                                              uint32_t own_member_id, webrtc::LossCount uplink,
-                                              webrtc::LossCount downlink) {
+std::vector<MemberQuality> QualityMeter::describe_members(const std::vector<Expectation>& others,
+                                                          uint32_t own_member_id,
+                                                          webrtc::LossCount uplink,
+                                                          webrtc::LossCount downlink) {
   std::erase_if(senders_, [&](const auto& entry) {
     return std::ranges::count(others, entry.first, &Expectation::member_id) == 0;
   });
@@ -67,7 +61,7 @@ nlohmann::json QualityMeter::describe_members(const std::vector<Expectation>& ot
   downlink_.total = downlink;
   uplink_loss_ = uplink_.update_loss();
   const double downlink_loss = downlink_.update_loss();
-  auto members = nlohmann::json::array();
+  std::vector<MemberQuality> members;
   members.push_back(downlink_loss > uplink_loss_
                         ? describe_member(own_member_id, downlink_loss, "downlink", "your downlink")
                         : describe_member(own_member_id, uplink_loss_, "uplink", "your uplink"));
@@ -75,28 +69,28 @@ nlohmann::json QualityMeter::describe_members(const std::vector<Expectation>& ot
   return members;
 }
 
-nlohmann::json QualityMeter::describe_sender(const Expectation& expectation) {
+MemberQuality QualityMeter::describe_sender(const Expectation& expectation) {
   const auto& [id, identity, is_disconnected, track_ids, is_unheard] = expectation;
   Sender& sender = senders_[id];
   const double upstream_loss = sender.overlay.update_loss();
   const double uplink_loss = std::exchange(sender.uplink_loss, 0);
-  nlohmann::json entry =
+  MemberQuality entry =
       uplink_loss > upstream_loss
           ? describe_member(id, uplink_loss, "uplink", "the uplink of " + identity)
           : describe_member(id, upstream_loss, "upstream", "the relays from " + identity);
 
   std::erase_if(sender.silence_counts,
                 [&](const auto& count) { return !expectation.track_ids.contains(count.first); });
-  nlohmann::json& stalled_ids = entry["stalled_track_ids"];
+  std::vector<uint8_t>& stalled_ids = entry.stalled_track_ids;
   for (const uint8_t track_id : track_ids) {
     if (sender.silence_counts[track_id]++ >= kMinStallCount) stalled_ids.push_back(track_id);
   }
   sender.disconnection_count = is_disconnected ? sender.disconnection_count + 1 : 0;
   const bool awaits_first_packet = !track_ids.empty() && sender.overlay.total.packet_count == 0;
-  if (awaits_first_packet || is_disconnected || is_unheard) entry["quality"] = "unknown";
+  if (awaits_first_packet || is_disconnected || is_unheard) entry.quality = Quality::kUnknown;
   if (!stalled_ids.empty())
-    entry["quality"] = stalled_ids.size() < track_ids.size() ? "poor" : "lost";
-  if (sender.disconnection_count >= kMinStallCount) entry["quality"] = "lost";
+    entry.quality = stalled_ids.size() < track_ids.size() ? Quality::kPoor : Quality::kLost;
+  if (sender.disconnection_count >= kMinStallCount) entry.quality = Quality::kLost;
   return entry;
 }
 

@@ -1,10 +1,9 @@
 #pragma once
 
 #include <map>
-#include <nlohmann/json_fwd.hpp>
 #include <set>
 
-#include "listcast/types.h"
+#include "gateway/signaling_events.h"
 #include "webrtc/counters.h"
 
 namespace listcast::gateway {
@@ -28,10 +27,10 @@ class QualityMeter {
   // `source_track_id` names the packet's simulcast group.
   void count_packet(const PacketView& packet, uint8_t source_track_id);
   void count_loss(uint32_t member_id, uint64_t count);
-  // Returns the list of the `quality` message, with the browser itself first. Call it every second,
-  // with running totals.
-  nlohmann::json describe_members(const std::vector<Expectation>& others, uint32_t own_member_id,
-                                  webrtc::LossCount uplink, webrtc::LossCount downlink);
+  // Returns the browser itself first. Call it every second, with running totals.
+  std::vector<MemberQuality> describe_members(const std::vector<Expectation>& others,
+                                              uint32_t own_member_id, webrtc::LossCount uplink,
+                                              webrtc::LossCount downlink);
   double get_uplink_loss() const { return uplink_loss_; }
 
  private:
@@ -54,7 +53,7 @@ class QualityMeter {
     int disconnection_count = 0;
   };
 
-  nlohmann::json describe_sender(const Expectation& expectation);
+  MemberQuality describe_sender(const Expectation& expectation);
 
   double uplink_loss_ = 0;
   Hop uplink_;

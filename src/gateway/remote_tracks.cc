@@ -1,7 +1,5 @@
 #include "gateway/remote_tracks.h"
 
-#include <nlohmann/json.hpp>
-
 namespace listcast::gateway {
 
 void RemoteTracks::handle_track_event(TrackEvent event, const TrackInfo& info) {
@@ -51,18 +49,15 @@ std::vector<uint8_t> RemoteTracks::list_unmuted_layers(webrtc::SourceId source) 
   return track_ids;
 }
 
-nlohmann::json RemoteTracks::describe_sources(uint32_t member_id) const {
-  auto sources = nlohmann::json::array();
+std::vector<SourceDescription> RemoteTracks::describe_sources(uint32_t member_id) const {
+  std::vector<SourceDescription> sources;
   for (const TrackInfo& info : list_sources(member_id)) {
     const auto is_layer = [&](const auto& entry) {
       return entry.second.source == webrtc::SourceId{member_id, info.track_id};
     };
-    sources.push_back({{"track_id", info.track_id},
-                       {"kind", info.config.kind == TrackKind::kAudio ? "audio" : "video"},
-                       {"codec", info.config.codec},
-                       {"label", info.config.label},
-                       {"muted", info.is_muted},
-                       {"layer_count", std::ranges::count_if(tracks_, is_layer)}});
+    sources.push_back({info.track_id, info.config.kind, info.config.codec, info.config.label,
+                       info.is_muted,
+                       static_cast<size_t>(std::ranges::count_if(tracks_, is_layer))});
   }
   return sources;
 }

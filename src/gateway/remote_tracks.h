@@ -1,7 +1,6 @@
 #pragma once
 
-#include <nlohmann/json_fwd.hpp>
-
+#include "gateway/signaling_events.h"
 #include "webrtc/peer_connection.h"
 
 namespace listcast::gateway {
@@ -22,8 +21,7 @@ class RemoteTracks {
   std::vector<TrackInfo> list_sources(uint32_t member_id) const;
   // Returns their track ids.
   std::vector<uint8_t> list_unmuted_layers(webrtc::SourceId source) const;
-  // Returns the member's `tracks` in the `participants` message.
-  nlohmann::json describe_sources(uint32_t member_id) const;
+  std::vector<SourceDescription> describe_sources(uint32_t member_id) const;
 
  private:
   std::map<webrtc::SourceId, Track> tracks_;  // By the track's own ids

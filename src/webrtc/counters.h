@@ -22,7 +22,6 @@ struct Counters {
   uint64_t upstream_loss_drop_count = 0;
   uint64_t congestion_drop_count = 0;
   uint64_t overload_drop_count = 0;
-  uint64_t socket_overflow_count = 0;
 };
 
 // The packets of one direction of a link, before any repair.

@@ -1,7 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include "gateway/ice_tcp_listener.h"
-#include "gateway/signaling.h"
+#include "gateway/json_requests.h"
 #include "tests/fuzz/fuzz_target.h"
 #include "tests/support/webrtc_offer.h"
 #include "webrtc/stun.h"
@@ -25,7 +25,7 @@ void answer_request(ByteView input) {
   try {
     const gateway::Request request = gateway::parse_request(as_text(input), type);
     if (const auto* message = std::get_if<gateway::OfferMessage>(&request)) {
-      const webrtc::Offer offer = gateway::parse_offer_message(*message).offer;
+      const webrtc::Offer offer = message->parse().offer;
       const std::vector<webrtc::SectionAnswer> answers(offer.sections.size(), {.send_ssrc = 1});
       webrtc::format_answer(offer, answers, {}, 1);
     }

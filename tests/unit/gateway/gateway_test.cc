@@ -3,8 +3,8 @@
 #include <nlohmann/json.hpp>
 
 #include "gateway/connection_table.h"
+#include "gateway/json_signaling.h"
 #include "gateway/quality_meter.h"
-#include "gateway/signaling.h"
 #include "webrtc/receive_stream.h"
 
 namespace listcast::gateway {
@@ -27,7 +27,9 @@ TEST(ResumptionRecordTest, OpensWithAnyListedKeyUntilItExpires) {
 }
 
 struct TestConnection final : ConnectionTable::Connection {
-  void handle_replacement(bool /*is_same_incarnation*/) override { is_replaced = true; }
+  void handle_replacement(TimePoint /*now*/, bool /*is_same_incarnation*/) override {
+    is_replaced = true;
+  }
 
   bool is_replaced = false;
 };
@@ -36,26 +38,27 @@ TEST(ConnectionTableTest, AnIdentityHoldsOneEntryPerRoleAndItsLatestIncarnationW
   ConnectionTable table(2);
   const ConnectionTable::Key standby_key{"call", "ann", true};
   std::array<TestConnection, 5> connections;
-  table.admit_connection(connections[0], standby_key, {1, 10});
-  table.admit_connection(connections[1], {"call", "bob"}, {2, 11});
-  table.admit_connection(connections[2], standby_key, {1, 9});
+  table.admit_connection({}, connections[0], standby_key, {1, 10});
+  table.admit_connection({}, connections[1], {"call", "bob"}, {2, 11});
+  table.admit_connection({}, connections[2], standby_key, {1, 9});
   EXPECT_TRUE(connections[0].is_replaced);
-  table.admit_connection(connections[3], standby_key, {3, 12});
+  table.admit_connection({}, connections[3], standby_key, {3, 12});
   EXPECT_TRUE(connections[2].is_replaced);
-  EXPECT_THROW(table.admit_connection(connections[4], standby_key, {1, 11}), SignalingError);
-  EXPECT_THROW(table.admit_connection(connections[4], {"call", "cat"}, {4, 13}), SignalingError);
+  EXPECT_THROW(table.admit_connection({}, connections[4], standby_key, {1, 11}), SignalingError);
+  EXPECT_THROW(table.admit_connection({}, connections[4], {"call", "cat"}, {4, 13}),
+               SignalingError);
   // A standby becomes active in a full table.
-  table.admit_connection(connections[3], {"call", "ann"}, {3, 12});
+  table.admit_connection({}, connections[3], {"call", "ann"}, {3, 12});
   EXPECT_FALSE(connections[1].is_replaced || connections[3].is_replaced);
   table.remove_connection(connections[1]);
-  table.admit_connection(connections[4], {"call", "cat"}, {4, 13});
+  table.admit_connection({}, connections[4], {"call", "cat"}, {4, 13});
 }
 
 TEST(ConnectionTableTest, AMemberIdOfAnotherCallInstanceIsAnotherIncarnation) {
   ConnectionTable table(2);
   std::array<TestConnection, 2> connections;
-  table.admit_connection(connections[0], {"call", "ann"}, {1, 20, 200});
-  EXPECT_THROW(table.admit_connection(connections[1], {"call", "ann"}, {1, 10, 100}),
+  table.admit_connection({}, connections[0], {"call", "ann"}, {1, 20, 200});
+  EXPECT_THROW(table.admit_connection({}, connections[1], {"call", "ann"}, {1, 10, 100}),
                SignalingError);
   EXPECT_FALSE(connections[0].is_replaced);
 }
@@ -67,21 +70,22 @@ TEST(ConnectionTableTest, AJoinIsRefusedOnlyBeforeItStarts) {
   EXPECT_FALSE(table.try_reserve_entry(connections[1], {"call", "ann"}));
   table.cancel_reservation(connections[0]);
   EXPECT_TRUE(table.try_reserve_entry(connections[1], {"call", "ann"}));
-  table.admit_connection(connections[2], {"call", "bob", true}, {1, 10});
-  table.admit_connection(connections[1], {"call", "ann"}, {2, 11});
+  table.admit_connection({}, connections[2], {"call", "bob", true}, {1, 10});
+  table.admit_connection({}, connections[1], {"call", "ann"}, {2, 11});
   EXPECT_THROW(table.try_reserve_entry(connections[0], {"call", "eve"}), SignalingError);
 }
 
 TEST(ConnectionTableTest, PendingLeavesTakeNoEntryFromMembers) {
   ConnectionTable table(2);
   std::array<TestConnection, 6> connections;
-  table.admit_connection(connections[0], {"call", "ann", true}, {1, 10});
-  table.admit_connection(connections[1], {"call", "bob"}, {2, 11}, /*is_leave=*/true);
-  table.admit_connection(connections[2], {"call", "cat"}, {3, 12}, /*is_leave=*/true);
-  table.admit_connection(connections[0], {"call", "ann"}, {1, 10});
-  table.admit_connection(connections[3], {"call", "dan"}, {4, 13});
+  table.admit_connection({}, connections[0], {"call", "ann", true}, {1, 10});
+  table.admit_connection({}, connections[1], {"call", "bob"}, {2, 11}, /*is_leave=*/true);
+  table.admit_connection({}, connections[2], {"call", "cat"}, {3, 12}, /*is_leave=*/true);
+  table.admit_connection({}, connections[0], {"call", "ann"}, {1, 10});
+  table.admit_connection({}, connections[3], {"call", "dan"}, {4, 13});
   EXPECT_THROW(table.try_reserve_entry(connections[4], {"call", "bob"}), SignalingError);
-  EXPECT_THROW(table.admit_connection(connections[4], {"call", "bob"}, {2, 11}), SignalingError);
+  EXPECT_THROW(table.admit_connection({}, connections[4], {"call", "bob"}, {2, 11}),
+               SignalingError);
   table.mark_leaving(connections[3]);
   EXPECT_TRUE(table.try_reserve_entry(connections[5], {"call", "eve"}));
 }
@@ -90,9 +94,13 @@ TEST(ConnectionTableTest, StandbyBecomesActiveAlthoughASavedJoinExceedsTheLimit)
   ConnectionTable table(1);
   std::array<TestConnection, 2> connections;
   ASSERT_TRUE(table.try_reserve_entry(connections[0], {"call", "ann"}));
-  table.admit_connection(connections[1], {"call", "bob", true}, {1, 10});
-  table.admit_connection(connections[0], {"call", "ann"}, {2, 11});
-  EXPECT_NO_THROW(table.admit_connection(connections[1], {"call", "bob"}, {1, 10}));
+  table.admit_connection({}, connections[1], {"call", "bob", true}, {1, 10});
+  table.admit_connection({}, connections[0], {"call", "ann"}, {2, 11});
+  EXPECT_NO_THROW(table.admit_connection({}, connections[1], {"call", "bob"}, {1, 10}));
+}
+
+nlohmann::json format_members(std::vector<MemberQuality> members) {
+  return nlohmann::json::parse(format_event(QualityEvent{std::move(members)}))["members"];
 }
 
 TEST(QualityMeterTest, NamesTheWorstHopOfEachMember) {
@@ -105,8 +113,8 @@ TEST(QualityMeterTest, NamesTheWorstHopOfEachMember) {
   stream.set_uplink_loss(25);
   stream.handle_packet({}, {.payload_type = 111, .payload = as_bytes("audio")});
   meter.count_loss(3, 10);
-  const nlohmann::json members =
-      meter.describe_members({{2, "bob"}, {3, "cat"}, {4, "dan"}}, 1, {1000, 0}, {1000, 20});
+  const nlohmann::json members = format_members(
+      meter.describe_members({{2, "bob"}, {3, "cat"}, {4, "dan"}}, 1, {1000, 0}, {1000, 20}));
   EXPECT_EQ(members[0]["quality"], "good");
   EXPECT_EQ(members[0]["lossy_hop"]["kind"], "downlink");
   EXPECT_EQ(members[1]["quality"], "poor");
@@ -124,7 +132,7 @@ TEST(QualityMeterTest, ReportsSilentTracksAndDisconnectedMembers) {
   const auto list_qualities = [&] {
     meter.count_packet({.sender_id = 2, .payload = packet}, 0);
     std::vector<std::string> qualities;
-    for (const nlohmann::json& member : meter.describe_members(others, 1, {}, {})) {
+    for (const nlohmann::json& member : format_members(meter.describe_members(others, 1, {}, {}))) {
       qualities.push_back(member["quality"].get<std::string>() +
                           member["stalled_track_ids"].dump());
     }

@@ -27,7 +27,7 @@ class HandshakeWorkerTest : public ::testing::Test {
   }
 
   void post_job(HandshakeWorker::Strand& strand, const std::string& name) {
-    strand.post_job([this, name] { return [this, name] { results_.push_back(name); }; });
+    strand.post_job([this, name] { return [this, name](TimePoint) { results_.push_back(name); }; });
   }
 
   void run_until(const std::function<bool()>& is_done) {
@@ -129,7 +129,7 @@ class DtlsServerTest : public HandshakeWorkerTest {
   // Runs until the server has keys or an error. The server's first `lost_count` flights are lost.
   void run_handshake(const std::string& expected_fingerprint, int lost_count) {
     std::vector<Bytes> replies;
-    DtlsServer server(context_, first_, [&](const DtlsServer::Result& result) {
+    DtlsServer server(context_, first_, [&](TimePoint, const DtlsServer::Result& result) {
       if (!result.datagrams.empty() && lost_count-- <= 0) replies = result.datagrams;
       if (result.keys || result.error) server_result_ = result;
     });
@@ -167,7 +167,7 @@ TEST_F(DtlsServerTest, RefusesACertificateWithAnotherFingerprint) {
 
 TEST_F(DtlsServerTest, BoundsTheDatagramsThatWait) {
   block_worker();
-  DtlsServer server(context_, first_, [](const DtlsServer::Result&) {});
+  DtlsServer server(context_, first_, [](TimePoint, const DtlsServer::Result&) {});
   for (int index = 0; index < 1000; ++index) server.handle_datagram(Bytes(100, 22), "");
   EXPECT_EQ(worker_.count_waiting_jobs(RequestClass::kJoin), 16);
   release_.set_value();

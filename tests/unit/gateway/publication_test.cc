@@ -27,7 +27,7 @@ class PublicationTest : public client::CallFixture, public CallMember::Handler {
     return count;
   }
 
-  void send_message(const nlohmann::json&) override {}
+  void send_event(const Event&) override {}
   bool is_backlogged() const override { return false; }
   void handle_video_output() override {}
   void handle_joined() override {}

@@ -1,33 +1,17 @@
-// The messages from a browser (docs/gateway.md).
+// What a browser asks of its gateway, in any signaling protocol (docs/gateway.md).
 #pragma once
 
+#include <functional>
 #include <map>
-#include <memory>
-#include <nlohmann/json_fwd.hpp>
 #include <variant>
 
+#include "gateway/signaling_error.h"
 #include "webrtc/peer_connection.h"
 
 namespace listcast::gateway {
 
 inline constexpr size_t kMaxMessageBytes = 1000;
 inline constexpr size_t kMaxMetadataBytes = 512;
-
-// Becomes an `error` message.
-class SignalingError : public std::runtime_error {
- public:
-  // `code` has static storage.
-  SignalingError(std::string_view code, const std::string& message)
-      : std::runtime_error(message), code_(code) {}
-  std::string_view get_code() const { return code_; }
-
- private:
-  std::string_view code_;
-};
-
-// `request_type` may be empty.
-nlohmann::json describe_error(const SignalingError& error, std::string_view request_type,
-                              bool is_fatal);
 
 struct JoinRequest {
   std::string token;
@@ -78,9 +62,10 @@ struct OfferRequest {
   webrtc::SubscriptionOptions options;
 };
 
-// An `offer` whose fields have yet to be read, which takes too long for a media thread.
+// An offer that has yet to be parsed, which takes too long for a media thread.
 struct OfferMessage {
-  std::shared_ptr<const nlohmann::json> fields;
+  // Runs on another thread. Throws SignalingError or webrtc::SdpError.
+  std::function<OfferRequest()> parse;
 };
 
 struct AnswerAppliedRequest {};
@@ -124,14 +109,12 @@ using Request = std::variant<JoinRequest, JoinConfirmationRequest, CancelJoinReq
                              StandbyRequest, ResumeRequest, OfferMessage, AnswerAppliedRequest,
                              StateRequest, HeartbeatRequest, LeaveRequest>;
 
-// Throws SignalingError. Sets `type` first, if `text` has one.
-Request parse_request(std::string_view text, std::string& type);
-// The same for a connection that has proved no membership. Refuses, before it reads their content,
-// the types that need one and a message of many values.
-Request parse_unauthorized_request(std::string_view text, std::string& type);
-// Throws SignalingError or webrtc::SdpError.
-OfferRequest parse_offer_message(const OfferMessage& message);
-// Whether `text` is a `join_confirmation` or a `leave` without a record. Takes constant time.
-bool concerns_pending_join(std::string_view text);
+// Returns the name by which an ErrorEvent refers to `request`.
+inline std::string_view get_request_type(const Request& request) {
+  constexpr std::array<std::string_view, std::variant_size_v<Request>> kTypes{
+      "join",  "join_confirmation", "cancel_join", "probe",     "standby", "resume",
+      "offer", "answer_applied",    "state",       "heartbeat", "leave"};
+  return kTypes[request.index()];
+}
 
 }  // namespace listcast::gateway

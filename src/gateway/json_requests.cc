@@ -1,4 +1,4 @@
-#include "gateway/signaling.h"
+#include "gateway/json_requests.h"
 
 #include <fmt/format.h>
 
@@ -169,7 +169,10 @@ Request read_request(json message, const std::string& type) {
   if (type == "standby")
     return StandbyRequest{read_text(message, "record"), read_flag(message, "urgent", false)};
   if (type == "resume") return read_resumption(message);
-  if (type == "offer") return OfferMessage{std::make_shared<json>(std::move(message))};
+  if (type == "offer") {
+    return OfferMessage{
+        [fields = std::make_shared<json>(std::move(message))] { return read_offer(*fields); }};
+  }
   if (type == "answer_applied") return AnswerAppliedRequest{};
   if (type == "state") return read_state(message);
   if (type == "heartbeat") return HeartbeatRequest{};
@@ -179,15 +182,6 @@ Request read_request(json message, const std::string& type) {
 }
 
 }  // namespace
-
-json describe_error(const SignalingError& error, std::string_view request_type, bool is_fatal) {
-  json message = {{"type", "error"},
-                  {"code", error.get_code()},
-                  {"message", error.what()},
-                  {"fatal", is_fatal}};
-  if (!request_type.empty()) message["request"] = request_type;
-  return message;
-}
 
 Request parse_request(std::string_view text, std::string& type) {
   return read_request(parse_message(text, type, nullptr), type);
@@ -204,10 +198,6 @@ Request parse_unauthorized_request(std::string_view text, std::string& type) {
   if (type == "offer" || type == "state")
     throw SignalingError("invalid_message", "expected join or resume first");
   return read_request(std::move(message), type);
-}
-
-OfferRequest parse_offer_message(const OfferMessage& message) {
-  return read_offer(*message.fields);
 }
 
 bool concerns_pending_join(std::string_view text) {

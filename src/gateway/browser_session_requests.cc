@@ -1,0 +1,284 @@
+// The requests of a BrowserSession, and their admission.
+#include <fmt/format.h>
+
+#include "gateway/browser_session.h"
+
+namespace listcast::gateway {
+namespace {
+
+// Beyond TCP's round trip, and less than a page needs to load and join again. Each confirmation
+// multiplies the limit, so that it also exceeds a round trip through a proxy.
+constexpr Duration kInitialMaxJoinDelay = 100ms;
+constexpr int kJoinDelayFactor = 4;
+// A join with its first state and offer.
+constexpr size_t kMaxUnauthorizedBytes = 2 * http::kMaxWebSocketMessageBytes;
+// A resumed client learns of its removal within this time, and must not renew its record before.
+constexpr Duration kMembershipCheckDuration = 3s;
+
+ConnectionTable::Key read_connection_key(const std::string& token, bool is_standby) {
+  auth::TokenClaims claims = read_claims(token);
+  return {std::move(claims.call), std::move(claims.identity), is_standby};
+}
+
+}  // namespace
+
+void BrowserSession::handle_message(TimePoint now, std::string_view message) {
+  if (state_ == State::kClosed) return;
+  run_guarded(now, [&] {
+    message_time_ = now;
+    if (!message_budget_.try_consume(now)) {
+      return send_error(
+          {"rate_limited", fmt::format("the limit is {} messages per second", kMessagesPerSecond)},
+          "", true);
+    }
+    if (state_ < State::kStandby &&
+        (unauthorized_bytes_ += message.size()) > kMaxUnauthorizedBytes) {
+      return send_error(
+          {"rate_limited",
+           fmt::format("the limit is {} bytes before the join is saved", kMaxUnauthorizedBytes)},
+          "", true);
+    }
+    dispatch_requests();
+    if (state_ >= State::kUnconfirmed && state_ <= State::kJoining &&
+        !signaling_->concerns_pending_join(message)) {
+      deferred_messages_.emplace_back(message);
+      return;
+    }
+    dispatch_deferred_messages();
+    dispatch_message(message);
+  });
+}
+
+void BrowserSession::dispatch_message(std::string_view message) {
+  std::string type;
+  try {
+    signaling_->handle_message(now_, message, is_authorized(), type);
+  } catch (const SignalingError& error) {
+    refuse_request(error, type);
+  }
+  dispatch_requests();
+}
+
+void BrowserSession::dispatch_deferred_messages() {
+  if (state_ != State::kActive) return;
+  for (const std::string& message : std::exchange(deferred_messages_, {}))
+    dispatch_message(message);
+}
+
+void BrowserSession::dispatch_requests() {
+  while (state_ != State::kClosed && signaling_->has_requests()) {
+    const Request request = signaling_->take_request();
+    try {
+      std::visit([&](const auto& content) { handle_request(content); }, request);
+    } catch (const SignalingError& error) {
+      refuse_request(error, get_request_type(request));
+    }
+  }
+}
+
+void BrowserSession::refuse_request(const SignalingError& error, std::string_view request_type) {
+  send_error(error, request_type,
+             state_ <= State::kProbing || (state_ == State::kStandby && request_type != "offer"));
+}
+
+void BrowserSession::handle_request(const JoinRequest& request) {
+  require_state({State::kNew});
+  // The browser may have joined elsewhere since, and this join would replace that member.
+  if (now_ - state_time_ > request.timeout) {
+    throw SignalingError("timeout", fmt::format("the join has arrived after its timeout_ms of {}",
+                                                request.timeout / 1ms));
+  }
+  const auto refusal =
+      check_load(read_connection_key(request.token, /*is_standby=*/false), RequestClass::kJoin);
+  if (refusal && !refusal->is_transient) throw SignalingError("gateway_full", refusal->reason);
+  create_client(request.token, request.join_order);
+  // Timers run in the order of their deadlines, so the oldest join starts first.
+  set_state(State::kQueued);
+  admission_deadline_ = now_ + Admission::kMaxJoinWait;
+  max_join_delay_ = kInitialMaxJoinDelay;
+  if (request.has_page_id()) check_join_delay();
+}
+
+void BrowserSession::create_client(const std::string& token, uint64_t join_order) {
+  client_ = std::make_unique<MemberClient>(resources_, token, join_order,
+                                           media_.get_peer_connection(), media_.get_local_tracks(),
+                                           static_cast<MemberClient::Handler&>(*this));
+}
+
+// TCP also delivers the messages of a page that has been reloaded since. A message proves only that
+// its page existed at challenge_time_.
+void BrowserSession::check_join_delay() {
+  const Duration delay =
+      now_ - challenge_time_ - signaling_->get_websocket().get_initial_round_trip_time();
+  set_state(delay <= max_join_delay_ ? State::kQueued : State::kUnconfirmed);
+  if (state_ == State::kQueued) return;
+  challenge_time_ = now_;
+  max_join_delay_ *= kJoinDelayFactor;
+  send_event(ConfirmJoinEvent{});
+}
+
+void BrowserSession::handle_request(const JoinConfirmationRequest& /*request*/) {
+  if (state_ != State::kUnconfirmed)
+    throw SignalingError("invalid_message", "join_confirmation must answer a confirm_join");
+  check_join_delay();
+}
+
+void BrowserSession::handle_request(const CancelJoinRequest& request) {
+  require_state({State::kNew});
+  if (!request.join.has_page_id())
+    throw SignalingError("invalid_message", "cancel_join needs a page_id other than 0");
+  create_client(request.join.token, request.join.join_order);
+  // This join is cancelled before it is sent. Its leave removes the identity's member unless that
+  // has joined later: by join_count for this page, and after the clock's origin for any other.
+  client_->core.join(TimePoint{1us});
+  handle_request(LeaveRequest{});
+}
+
+void BrowserSession::handle_request(const ProbeRequest& request) {
+  require_state({State::kNew});
+  const ResumptionRecord record = read_record(request.record, resources_.host.get_wall_time());
+  probe_ = std::make_unique<ClusterProbe>(
+      *resources_.config, read_claims(client::read_resumption_token(record.state)).call,
+      resources_.host, resources_.random);
+  set_state(State::kProbing);
+}
+
+void BrowserSession::start_join() {
+  client::ClientCore& core = client_->core;
+  const ConnectionTable::Key key{core.get_call_name(), core.get_identity()};
+  try {
+    const std::optional<Admission::Refusal> refusal = check_load(key, RequestClass::kJoin);
+    const bool should_wait =
+        refusal ? refusal->is_transient : !resources_.admission.has_time_for_join();
+    if (should_wait && now_ < admission_deadline_) return;
+    if (refusal) throw SignalingError("gateway_full", refusal->reason);
+    // Only the directory can verify the token, so the connection is admitted after the join.
+    if (!resources_.connections.try_reserve_entry(*this, key)) return;
+  } catch (const SignalingError& error) {
+    return send_error(error, "join", true);
+  }
+  core.join(now_);
+  set_state(State::kJoining);
+  reservation_.start(now_);
+  resources_.admission.add_member();
+}
+
+std::optional<Admission::Refusal> BrowserSession::check_load(const ConnectionTable::Key& key,
+                                                             RequestClass request_class) const {
+  if (resources_.connections.has_member(key)) return std::nullopt;
+  return resources_.admission.check_request(request_class,
+                                            resources_.host.count_waiting_jobs(request_class));
+}
+
+void BrowserSession::add_to_admission_state(TimePoint now, Admission::State& state) const {
+  state.standby_count += is_standby();
+  if (!client_ || (state_ != State::kJoining && state_ != State::kActive)) return;
+  ++state.member_count;
+  const double weight = reservation_.get_weight(now);
+  if (media_.get_peer_connection().get_remote_fingerprint().empty()) {
+    state.undescribed_count += weight;
+  } else {
+    state.reserve_load(weight, client_->core.get_roster().members.size(),
+                       media_.get_peer_connection().receives_video());
+  }
+}
+
+void BrowserSession::handle_request(const StandbyRequest& request) {
+  require_state({State::kNew, State::kStandby});
+  const RequestClass request_class =
+      request.is_urgent ? RequestClass::kResumption : RequestClass::kStandby;
+  record_expiry_ = admit_record(request.record, /*is_standby=*/true, request_class).expiry;
+  if (state_ == State::kStandby) return;
+  set_state(State::kStandby);
+  resources_.admission.add_standby();
+  send_event(StandbyReadyEvent{});
+}
+
+void BrowserSession::handle_request(const ResumeRequest& request) {
+  resume_membership(request, /*is_leave=*/false);
+}
+
+void BrowserSession::resume_membership(const ResumeRequest& request, bool is_leave) {
+  require_state({State::kNew, State::kStandby});
+  try {
+    const auto [expiry, incarnation, state] =
+        admit_record(request.record, /*is_standby=*/false,
+                     is_leave ? std::nullopt : std::optional(RequestClass::kResumption));
+    record_expiry_ = expiry;
+    create_client(client::read_resumption_token(state));
+    client_->core.resume(now_, state, request.attempt);
+  } catch (const std::invalid_argument& error) {
+    throw SignalingError("invalid_record", error.what());
+  }
+  set_state(State::kActive);
+  has_record_ = true;
+  client_->member.postpone_record(now_ + kMembershipCheckDuration);
+  ++resources_.resumption_count;
+  reservation_.start(now_);
+  if (media_.get_peer_connection().is_connected()) reservation_.note_connection(now_);
+  media_.get_local_tracks().update_tracks(now_, client_->core);
+}
+
+void BrowserSession::handle_request(const OfferMessage& message) {
+  require_state({State::kStandby, State::kActive});
+  media_.handle_offer(message);
+}
+
+void BrowserSession::handle_request(const AnswerAppliedRequest& /*request*/) {
+  require_state({State::kStandby, State::kActive});
+  media_.confirm_answer();
+}
+
+void BrowserSession::handle_request(const StateRequest& request) {
+  require_state({State::kActive});
+  if (media_.get_local_tracks().set_muted_labels(now_, request.muted_labels))
+    media_.get_local_tracks().update_tracks(now_, client_->core);
+  client_->member.apply_state(now_, request);
+}
+
+void BrowserSession::handle_request(const LeaveRequest& request) {
+  if (!client_ && request.resumption) resume_membership(*request.resumption, /*is_leave=*/true);
+  if (!client_) return close_session();
+  if (state_ == State::kLeaving) return;
+  set_state(State::kLeaving);
+  resources_.connections.mark_leaving(*this);
+  client_->member.leave_call(now_);
+}
+
+void BrowserSession::require_state(std::initializer_list<State> states) const {
+  if (std::ranges::count(states, state_) > 0) return;
+  throw SignalingError("invalid_message", state_ < State::kActive
+                                              ? "expected join or resume first"
+                                              : "the connection has already joined or left");
+}
+
+ResumptionRecord BrowserSession::read_record(const std::string& text, WallTime min_expiry) const {
+  std::optional<ResumptionRecord> record =
+      open_record(resources_.config->keys.gateway, min_expiry, text);
+  if (!record) throw SignalingError("invalid_record", "record is damaged or has expired");
+  return std::move(*record);
+}
+
+ResumptionRecord BrowserSession::admit_record(const std::string& text, bool is_standby,
+                                              std::optional<RequestClass> request_class) {
+  const bool is_leave = !request_class;
+  // A record of any age can end its membership.
+  ResumptionRecord record =
+      read_record(text, is_leave ? WallTime::min() : resources_.host.get_wall_time());
+  record.incarnation.call_id = client::read_resumption_call_id(record.state);
+  const ConnectionTable::Key key =
+      read_connection_key(client::read_resumption_token(record.state), is_standby);
+  if (!is_leave) {
+    // A standby always has room to become active.
+    const auto refusal = state_ == State::kNew ? check_load(key, *request_class) : std::nullopt;
+    if (refusal) throw SignalingError("gateway_full", refusal->reason);
+    // A member's standby at its own gateway replaces a failed route.
+    media_.set_request_class(resources_.connections.has_member(key) ? RequestClass::kResumption
+                                                                    : *request_class);
+  }
+  resources_.connections.admit_connection(now_, *this, key, record.incarnation, is_leave);
+  signaling_->get_websocket().mark_authorized();
+  return record;
+}
+
+}  // namespace listcast::gateway

@@ -1,0 +1,165 @@
+#include "gateway/gateway_core.h"
+
+#include "gateway/browser_session.h"
+
+namespace listcast::gateway {
+namespace {
+
+constexpr Duration kLoadInterval = 100ms;
+
+}  // namespace
+
+GatewayCore::GatewayCore(CoreOptions options, Host& host, Random& random)
+    : resources_(new CoreResources{.host = host,
+                                   .random = random,
+                                   .config = std::move(options.config),
+                                   .clock_id = options.clock_id,
+                                   .dtls = std::move(options.dtls),
+                                   .connections = ConnectionTable(options.max_connection_count)}) {
+  webrtc::initialize_srtp();
+}
+
+GatewayCore::~GatewayCore() = default;
+
+BrowserSession& GatewayCore::create_session(TimePoint open_time, SessionId id,
+                                            std::unique_ptr<SignalingSession> signaling) {
+  std::unique_ptr<BrowserSession>& session = sessions_[id];
+  session = std::make_unique<BrowserSession>(open_time, *resources_, std::move(signaling),
+                                             [this, id] { finished_ids_.push_back(id); });
+  return *session;
+}
+
+void GatewayCore::open_session(TimePoint open_time, SessionId id,
+                               std::unique_ptr<SignalingSession> signaling) {
+  BrowserSession& session = create_session(open_time, id, std::move(signaling));
+  if (drain_pacer_) session.send_drain_notice(open_time);
+}
+
+void GatewayCore::handle_single_message(TimePoint now, SessionId id,
+                                        std::unique_ptr<SignalingSession> signaling,
+                                        std::string_view message) {
+  BrowserSession& session = create_session(now, id, std::move(signaling));
+  session.handle_message(now, message);
+  session.handle_close(now);
+}
+
+void GatewayCore::handle_message(TimePoint now, SessionId id, std::string_view message) {
+  const auto entry = sessions_.find(id);
+  if (entry != sessions_.end()) entry->second->handle_message(now, message);
+}
+
+void GatewayCore::handle_close(TimePoint now, SessionId id) {
+  const auto entry = sessions_.find(id);
+  if (entry != sessions_.end()) entry->second->handle_close(now);
+}
+
+bool GatewayCore::handle_browser_datagram(TimePoint now, const IceRoute& route, ByteView datagram,
+                                          Duration read_delay) {
+  resources_->max_read_delay = std::max(resources_->max_read_delay, read_delay);
+  return resources_->ice.handle_datagram(now, now - read_delay, route, datagram);
+}
+
+void GatewayCore::handle_timeout(TimePoint now) {
+  start_round(now, {});
+  while (run_round_step(now)) {
+  }
+}
+
+void GatewayCore::start_round(TimePoint now, Duration previous_duration) {
+  ++round_count_;
+  resources_->admission.start_round(previous_duration > VideoScheduler::kMaxRoundDuration);
+  resources_->video.run_round(now, previous_duration);
+  if (now >= load_time_) {
+    load_time_ = now + kLoadInterval;
+    measure_load(now);
+    send_drain_notices(now);
+  }
+  resources_->timers.start_round(now);
+}
+
+bool GatewayCore::run_round_step(TimePoint now) {
+  if (resources_->timers.run_next_timer(now)) return true;
+  if (finished_ids_.empty()) return false;
+  for (const SessionId id : std::exchange(finished_ids_, {})) sessions_.erase(id);
+  return true;
+}
+
+TimePoint GatewayCore::get_next_deadline() const {
+  if (resources_->video.has_waiting_video()) return {};
+  return std::min(load_time_, resources_->timers.get_next_deadline());
+}
+
+void GatewayCore::measure_load(TimePoint now) {
+  CoreResources& resources = *resources_;
+  const ThreadTimes times = resources.host.read_thread_times();
+  load_meter_.add_sample({.time = now,
+                          .cpu_time = times.cpu_time,
+                          .idle_time = times.idle_time,
+                          .worker_time = times.worker_time,
+                          .round_count = round_count_,
+                          .packet_count = resources.counters.received_packet_count +
+                                          resources.counters.sent_packet_count,
+                          .video_packet_count = resources.video.get_served_count()});
+  resources.video.update_layers(now, load_meter_.get_load());
+  Admission::State state{.load = load_meter_.get_load(),
+                         .limited_member_count = resources.video.count_limited_receivers(),
+                         .peer_count = count_standby_peers(*resources.config)};
+  for (const auto& [id, session] : sessions_) session->add_to_admission_state(now, state);
+  resources.admission.set_state(state);
+}
+
+void GatewayCore::set_config(TimePoint now, std::shared_ptr<const GatewayConfig> config) {
+  resources_->config = std::move(config);
+  for (const auto& [id, session] : sessions_) session->apply_config(now);
+}
+
+void GatewayCore::start_drain(TimePoint now) {
+  if (drain_pacer_) return;
+  drain_pacer_.emplace(sessions_.size(),
+                       resources_->config->topology->get_config().relay.drain_timeout);
+  send_drain_notices(now);
+}
+
+// Members go first, because a standby protects its browser until the last moment.
+void GatewayCore::send_drain_notices(TimePoint now) {
+  if (!drain_pacer_) return;
+  for (const bool is_standby : {false, true}) {
+    for (const auto& [id, session] : sessions_) {
+      if (!session->needs_drain_notice() || session->is_standby() != is_standby) continue;
+      if (!drain_pacer_->try_take_notice(now)) return;
+      session->send_drain_notice(now);
+    }
+  }
+}
+
+size_t GatewayCore::count_calls() const {
+  return resources_->calls.size();
+}
+
+GatewayStatus GatewayCore::get_status() const {
+  GatewayStatus status{
+      .config = resources_->config,
+      .is_draining = drain_pacer_.has_value(),
+      .resumption_count = resources_->resumption_count,
+      .counters = resources_->counters,
+      .error_counts = resources_->error_counts,
+      .load = load_meter_.get_load(),
+      .overload = resources_->admission.find_overload(),
+      .admits_joins = !resources_->admission.check_request(RequestClass::kJoin, 0)};
+  for (const auto& [id, session] : sessions_) {
+    status.member_count += session->is_member();
+    status.standby_count += session->is_standby();
+  }
+  return status;
+}
+
+CoreSample GatewayCore::take_sample(TimePoint now) {
+  CoreSample sample{.max_delay = std::exchange(resources_->max_read_delay, {}),
+                    .limits_video = resources_->video.is_shedding()};
+  for (const auto& [id, session] : sessions_) {
+    if (session->is_member()) sample.browsers.push_back(session->take_sample(now));
+  }
+  return sample;
+}
+
+}  // namespace listcast::gateway

@@ -1,0 +1,194 @@
+#include "gateway/json_signaling.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "gateway/gateway_config.h"
+#include "gateway/json_requests.h"
+#include "telemetry/published_verdict.h"
+
+namespace listcast::gateway {
+namespace {
+
+using nlohmann::json;
+
+template <typename Value>
+json describe_optional(const std::optional<Value>& value) {
+  return value ? json(*value) : json(nullptr);
+}
+
+json describe(const SourceDescription& source) {
+  return {
+      {"track_id", source.track_id}, {"kind", source.kind == TrackKind::kAudio ? "audio" : "video"},
+      {"codec", source.codec},       {"label", source.label},
+      {"muted", source.is_muted},    {"layer_count", source.layer_count}};
+}
+
+json describe(const ParticipantDescription& participant);
+
+json describe(const Receipt& receipt) {
+  return {{"member_id", receipt.member_id}, {"sequence", describe_optional(receipt.sequence)}};
+}
+
+json describe(const IncomingMessage& message) {
+  return {{"member_id", message.member_id},
+          {"identity", message.identity},
+          {"sequence", message.sequence},
+          {"text", message.text}};
+}
+
+json describe(const MemberQuality& member) {
+  constexpr std::array kNames{"excellent", "good", "poor", "lost", "unknown"};
+  const std::optional<LossyHop>& hop = member.lossy_hop;
+  return {{"member_id", member.member_id},
+          {"quality", kNames[to_integer(member.quality)]},
+          {"loss", member.loss},
+          {"lossy_hop", hop ? json{{"kind", hop->kind}, {"name", hop->name}} : json(nullptr)},
+          {"stalled_track_ids", member.stalled_track_ids}};
+}
+
+template <typename Element>
+json describe_list(const std::vector<Element>& elements) {
+  json list = json::array();
+  for (const Element& element : elements) list.push_back(describe(element));
+  return list;
+}
+
+json describe(const ParticipantDescription& participant) {
+  json entry = {{"member_id", participant.member_id},
+                {"identity", participant.identity},
+                {"metadata", describe_optional(participant.metadata)},
+                {"tracks", describe_list(participant.tracks)}};
+  if (participant.has_outdated_tracks) entry["has_outdated_tracks"] = true;
+  return entry;
+}
+
+json describe(const GatewaysEvent& event) {
+  return {{"type", "gateways"},
+          {"gateway", event.gateway},
+          {"gateways", describe_gateways(event.gateways)}};
+}
+
+json describe(const JoinedEvent& event) {
+  json message = describe(event.gateways);
+  message.update({{"type", "joined"},
+                  {"call", event.call},
+                  {"identity", event.identity},
+                  {"member_id", event.member_id},
+                  {"call_id", telemetry::format_call_id(CallId{event.call_id})},
+                  {"roster_version", event.roster_version}});
+  return message;
+}
+
+json describe(const ConfirmJoinEvent& /*event*/) {
+  return {{"type", "confirm_join"}};
+}
+
+json describe(const ProbeResultEvent& event) {
+  return {{"type", "probe_result"}, {"reaches_cluster", event.reaches_cluster}};
+}
+
+json describe(const StandbyReadyEvent& /*event*/) {
+  return {{"type", "standby_ready"}};
+}
+
+json describe(const LeftEvent& /*event*/) {
+  return {{"type", "left"}};
+}
+
+json describe(const AnswerEvent& event) {
+  return {{"type", "answer"}, {"sdp", event.sdp}};
+}
+
+json describe(const ResumptionEvent& event) {
+  return {{"type", "resumption"}, {"record", event.record}};
+}
+
+json describe(const ErrorEvent& event) {
+  json message = {{"type", "error"},
+                  {"code", event.code},
+                  {"message", event.message},
+                  {"fatal", event.is_fatal}};
+  if (!event.request_type.empty()) message["request"] = event.request_type;
+  if (event.retry_delay) message["retry_after_ms"] = *event.retry_delay / 1ms;
+  return message;
+}
+
+json describe(const StateAppliedEvent& event) {
+  return {{"type", "state_applied"}, {"version", event.version}};
+}
+
+json describe(const GrantsEvent& event) {
+  return {{"type", "grants"},
+          {"roster_version", event.roster_version},
+          {"publish", event.can_publish},
+          {"subscribe", event.can_subscribe}};
+}
+
+json describe(const ParticipantsEvent& event) {
+  return {{"type", "participants"},
+          {"roster_version", event.roster_version},
+          {"participants", describe_list(event.participants)}};
+}
+
+json describe(const SpeakersEvent& event) {
+  return {{"type", "speakers"}, {"member_ids", event.member_ids}};
+}
+
+json describe(const ReceiptsEvent& event) {
+  return {{"type", "receipts"}, {"receipts", describe_list(event.receipts)}};
+}
+
+json describe(const MessagesEvent& event) {
+  return {{"type", "messages"}, {"messages", describe_list(event.messages)}};
+}
+
+json describe(const QualityEvent& event) {
+  return {{"type", "quality"}, {"members", describe_list(event.members)}};
+}
+
+json describe(const TokenResultEvent& event) {
+  return {{"type", "token_result"},
+          {"token_version", event.token_version},
+          {"accepted", event.is_accepted}};
+}
+
+json describe(const ReachableEvent& /*event*/) {
+  return {{"type", "reachable"}};
+}
+
+json describe(const PartitionedEvent& /*event*/) {
+  return {{"type", "partitioned"}};
+}
+
+std::string format_content(const auto& event) {
+  return http::serialize_json(describe(event));
+}
+
+// Nine in ten events are these.
+std::string format_content(const HeartbeatEvent& event) {
+  return fmt::format(R"({{"silence_ms":{},"type":"heartbeat"}})", event.silence / 1ms);
+}
+
+}  // namespace
+
+std::string format_event(const Event& event) {
+  return std::visit([](const auto& content) { return format_content(content); }, event);
+}
+
+void JsonSignaling::handle_message(TimePoint /*now*/, std::string_view message, bool is_authorized,
+                                   std::string& type) {
+  add_request(is_authorized ? parse_request(message, type)
+                            : parse_unauthorized_request(message, type));
+}
+
+bool JsonSignaling::concerns_pending_join(std::string_view message) const {
+  return gateway::concerns_pending_join(message);
+}
+
+void JsonSignaling::handle_event(TimePoint /*now*/, const Event& event) {
+  get_websocket().send_text(format_event(event));
+}
+
+}  // namespace listcast::gateway

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "gateway/signaling_session.h"
+
+namespace listcast::gateway {
+
+// Returns `event` as a message of Listcast's own protocol.
+std::string format_event(const Event& event);
+
+// Listcast's own protocol (docs/gateway.md).
+class JsonSignaling final : public SignalingSession {
+ public:
+  using SignalingSession::SignalingSession;
+
+  void handle_message(TimePoint now, std::string_view message, bool is_authorized,
+                      std::string& type) override;
+  bool concerns_pending_join(std::string_view message) const override;
+  void handle_event(TimePoint now, const Event& event) override;
+};
+
+}  // namespace listcast::gateway

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "gateway/core_resources.h"
+#include "gateway/dtls_server.h"
+#include "gateway/local_tracks.h"
+#include "gateway/signaling_events.h"
+
+namespace listcast::gateway {
+
+// The gateway's end of one RTCPeerConnection: ICE, DTLS, offers and media. Sans-I/O.
+class MediaConnection final : private IceServer::Session::Handler {
+ public:
+  // Of the heartbeats on the WebSocket, and the longest pause of the datagrams to a browser.
+  static constexpr Duration kHeartbeatInterval = 100ms;
+
+  class Handler : public webrtc::PeerConnection::Handler {
+   public:
+    // Runs `function`, and then makes handle_timeout due. An exception ends the session.
+    virtual void run_guarded(TimePoint now, absl::FunctionRef<void()> function) = 0;
+    // Whether the results of earlier offers still apply.
+    virtual bool accepts_offers() const = 0;
+    // The publications of the LocalTracks are already those of the offer.
+    virtual void handle_answer(TimePoint now, const AnswerEvent& answer) = 0;
+    // The DTLS handshake has completed.
+    virtual void handle_connected(TimePoint now) = 0;
+    virtual void send_error(const SignalingError& error, std::string_view request_type,
+                            bool is_fatal) = 0;
+  };
+
+  // Both references outlive the connection.
+  MediaConnection(TimePoint now, CoreResources& resources, Handler& handler);
+
+  void handle_offer(const OfferMessage& message);
+  // The browser has applied the answer to its latest offer.
+  void confirm_answer();
+  // The urgency of its offers and handshake steps.
+  void set_request_class(RequestClass request_class) { jobs_->set_request_class(request_class); }
+  // It ignores all but ICE checks from now on.
+  void close() { is_closed_ = true; }
+
+  // Also sends what has been queued.
+  void handle_timeout(TimePoint now);
+  TimePoint get_next_deadline() const;
+
+  const IceServer::Session& get_ice_session() const { return ice_; }
+  webrtc::PeerConnection& get_peer_connection() { return connection_; }
+  const webrtc::PeerConnection& get_peer_connection() const { return connection_; }
+  LocalTracks& get_local_tracks() { return local_tracks_; }
+
+ private:
+  bool handle_datagram(TimePoint now, TimePoint arrival_time, ByteView datagram) override;
+  void handle_dtls_result(TimePoint now, const DtlsServer::Result& result);
+  // Runs `job` on the worker, after the earlier offers. It returns what answers the offer.
+  void post_negotiation_job(JobQueue::Job job);
+  void apply_offer(TimePoint now, const OfferRequest& request);
+
+  Handler& handler_;
+  bool is_closed_ = false;
+  TimePoint keepalive_time_;
+  // Whether a datagram has left since keepalive_time_ was set.
+  bool has_sent_datagram_ = false;
+  // The offers and confirmations that the worker has yet to return.
+  size_t pending_negotiation_count_ = 0;
+  const std::unique_ptr<JobQueue> jobs_;
+  DtlsServer dtls_;
+  IceServer::Session ice_;
+  webrtc::PeerConnection connection_;
+  LocalTracks local_tracks_{connection_};
+};
+
+}  // namespace listcast::gateway

@@ -1,0 +1,189 @@
+// What a gateway tells a browser, in any signaling protocol (docs/gateway.md).
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "cluster/cluster_config.h"
+#include "listcast/types.h"
+
+namespace listcast::gateway {
+
+struct OfferRequest;
+
+struct GatewaysEvent {
+  // The name of this one.
+  std::string gateway;
+  // Valid during SignalingSession::handle_event.
+  std::vector<const cluster::GatewayNode*> gateways;
+};
+
+struct JoinedEvent {
+  std::string call;
+  std::string identity;
+  uint32_t member_id = 0;
+  uint64_t call_id = 0;
+  uint64_t roster_version = 0;
+  GatewaysEvent gateways;
+};
+
+// The join waits for a JoinConfirmationRequest. Only one with a page id causes this.
+struct ConfirmJoinEvent {};
+
+struct ProbeResultEvent {
+  bool reaches_cluster = false;
+};
+
+struct StandbyReadyEvent {};
+
+// The leave is saved.
+struct LeftEvent {};
+
+struct AnswerEvent {
+  std::string sdp;
+  // What it answers.
+  const OfferRequest& offer;
+};
+
+// Replaces the record for a ResumeRequest.
+struct ResumptionEvent {
+  std::string record;
+};
+
+// Every 100 ms.
+struct HeartbeatEvent {
+  // Since the browser's last datagram.
+  Duration silence{};
+};
+
+struct ErrorEvent {
+  std::string_view code;
+  std::string message;
+  // Empty, a result of get_request_type, "token", or the type of an invalid message.
+  std::string request_type;
+  // The WebSocket closes after it.
+  bool is_fatal = false;
+  std::optional<Duration> retry_delay;
+};
+
+// This event and the next four are sent when they differ from the previous one.
+struct StateAppliedEvent {
+  uint64_t version = 0;
+
+  bool operator==(const StateAppliedEvent&) const = default;
+};
+
+struct GrantsEvent {
+  uint64_t roster_version = 0;
+  bool can_publish = false;
+  bool can_subscribe = false;
+
+  bool operator==(const GrantsEvent&) const = default;
+};
+
+// A simulcast group is one source, with the id of its lowest layer.
+struct SourceDescription {
+  uint8_t track_id = 0;
+  TrackKind kind = TrackKind::kAudio;
+  std::string codec;
+  std::string label;
+  bool is_muted = false;
+  size_t layer_count = 1;
+
+  bool operator==(const SourceDescription&) const = default;
+};
+
+struct ParticipantDescription {
+  uint32_t member_id = 0;
+  std::string identity;
+  // Absent unless the member is known to be a browser.
+  std::optional<std::string> metadata;
+  std::vector<SourceDescription> tracks;
+  // Whether `tracks` are those of a resumption record, which the member has yet to confirm.
+  bool has_outdated_tracks = false;
+
+  bool operator==(const ParticipantDescription&) const = default;
+};
+
+struct ParticipantsEvent {
+  uint64_t roster_version = 0;
+  // All other members.
+  std::vector<ParticipantDescription> participants;
+
+  bool operator==(const ParticipantsEvent&) const = default;
+};
+
+struct SpeakersEvent {
+  // The loudest first.
+  std::vector<uint32_t> member_ids;
+
+  bool operator==(const SpeakersEvent&) const = default;
+};
+
+struct Receipt {
+  uint32_t member_id = 0;
+  // Of the newest message that it has confirmed. Absent if it receives none.
+  std::optional<uint32_t> sequence;
+
+  bool operator==(const Receipt&) const = default;
+};
+
+struct ReceiptsEvent {
+  std::vector<Receipt> receipts;
+
+  bool operator==(const ReceiptsEvent&) const = default;
+};
+
+struct IncomingMessage {
+  uint32_t member_id = 0;
+  std::string identity;
+  uint32_t sequence = 0;
+  std::string text;
+};
+
+// A sender's next messages follow once MemberState::received_sequence confirms these.
+struct MessagesEvent {
+  std::vector<IncomingMessage> messages;
+};
+
+enum class Quality : uint8_t { kExcellent, kGood, kPoor, kLost, kUnknown };
+
+struct LossyHop {
+  // "uplink", "downlink" or "upstream".
+  std::string_view kind;
+  std::string name;
+};
+
+struct MemberQuality {
+  uint32_t member_id = 0;
+  Quality quality = Quality::kExcellent;
+  // A fraction.
+  double loss = 0;
+  std::optional<LossyHop> lossy_hop;
+  std::vector<uint8_t> stalled_track_ids;
+};
+
+// Every second.
+struct QualityEvent {
+  // The browser itself first.
+  std::vector<MemberQuality> members;
+};
+
+struct TokenResultEvent {
+  uint32_t token_version = 0;
+  bool is_accepted = false;
+};
+
+struct ReachableEvent {};
+
+struct PartitionedEvent {};
+
+using Event =
+    std::variant<GatewaysEvent, JoinedEvent, ConfirmJoinEvent, ProbeResultEvent, StandbyReadyEvent,
+                 LeftEvent, AnswerEvent, ResumptionEvent, HeartbeatEvent, ErrorEvent,
+                 StateAppliedEvent, GrantsEvent, ParticipantsEvent, SpeakersEvent, ReceiptsEvent,
+                 MessagesEvent, QualityEvent, TokenResultEvent, ReachableEvent, PartitionedEvent>;
+
+}  // namespace listcast::gateway

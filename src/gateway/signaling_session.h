@@ -1,0 +1,51 @@
+#pragma once
+
+#include <list>
+#include <memory>
+
+#include "gateway/signaling_events.h"
+#include "gateway/signaling_requests.h"
+#include "http/websocket.h"
+
+namespace listcast::gateway {
+
+// Translates between one signaling protocol on one WebSocket, and typed requests and events. The
+// gateway limits the rate of messages, and closes the WebSocket. Sans-I/O, on one media thread.
+class SignalingSession {
+ public:
+  explicit SignalingSession(std::shared_ptr<http::WebSocket> websocket)
+      : websocket_(std::move(websocket)) {}
+  virtual ~SignalingSession() = default;
+
+  // Takes a text or binary message. `is_authorized` is whether the connection has proved a
+  // membership. Throws SignalingError, after it has set `type` if the message has one.
+  virtual void handle_message(TimePoint now, std::string_view message, bool is_authorized,
+                              std::string& type) = 0;
+  // While a join is pending, other messages wait unread. It must take constant time.
+  virtual bool concerns_pending_join(std::string_view /*message*/) const { return false; }
+  virtual void handle_event(TimePoint now, const Event& event) = 0;
+  // Called at least every 100 ms.
+  virtual void handle_tick(TimePoint /*now*/) {}
+  // The peer has closed the WebSocket. The membership stays unless this adds a LeaveRequest.
+  virtual void handle_close(TimePoint /*now*/) {}
+
+  http::WebSocket& get_websocket() const { return *websocket_; }
+  bool has_requests() const { return !requests_.empty(); }
+  // Requires has_requests.
+  Request take_request() {
+    Request request = std::move(requests_.front());
+    requests_.pop_front();
+    return request;
+  }
+
+ protected:
+  // The constructor and each function above may call it. The gateway handles the requests in order
+  // after that function has returned. An offer or a state is valid only after the JoinedEvent.
+  void add_request(Request request) { requests_.push_back(std::move(request)); }
+
+ private:
+  const std::shared_ptr<http::WebSocket> websocket_;
+  std::list<Request> requests_;
+};
+
+}  // namespace listcast::gateway

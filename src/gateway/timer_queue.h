@@ -1,0 +1,71 @@
+#pragma once
+
+#include <boost/heap/d_ary_heap.hpp>
+#include <boost/intrusive/list.hpp>
+#include <functional>
+
+#include "base/time.h"
+
+namespace listcast::gateway {
+
+// Runs timers in rounds, so that an object handles all input of a round at once. Sans-I/O.
+class TimerQueue {
+ public:
+  class Timer;
+
+ private:
+  struct Entry {
+    TimePoint deadline;
+    // Orders equal deadlines by the age of their timers.
+    uint64_t sequence = 0;
+    Timer* timer = nullptr;
+
+    bool operator<(const Entry& other) const {
+      return std::pair(deadline, sequence) > std::pair(other.deadline, other.sequence);
+    }
+  };
+  using Heap = boost::heap::d_ary_heap<Entry, boost::heap::arity<4>, boost::heap::mutable_<true>>;
+  using Hook =
+      boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
+ public:
+  class Timer : public Hook {
+   public:
+    // Returns the timer's next deadline. It must not destroy the timer.
+    using Callback = std::function<TimePoint(TimePoint now)>;
+
+    // The timer has no deadline until it is woken. `queue` outlives it.
+    Timer(TimerQueue& queue, Callback callback);
+    Timer(const Timer&) = delete;
+    Timer& operator=(const Timer&) = delete;
+    ~Timer() { queue_.heap_.erase(handle_); }
+
+    // Runs the callback in the round in progress, or else in the next. It has no effect within the
+    // timer's own callback, whose result has to include the reason.
+    void wake() {
+      if (!is_linked()) queue_.ready_timers_.push_back(*this);
+    }
+
+   private:
+    friend class TimerQueue;
+
+    void set_deadline(TimePoint deadline);
+
+    TimerQueue& queue_;
+    const Callback callback_;
+    const Heap::handle_type handle_;
+  };
+
+  // Wakes the timers that are due.
+  void start_round(TimePoint now);
+  // Runs the timer that was woken first. Returns false if there is none, which ends the round.
+  bool run_next_timer(TimePoint now);
+  TimePoint get_next_deadline() const;
+
+ private:
+  Heap heap_;
+  boost::intrusive::list<Timer, boost::intrusive::constant_time_size<false>> ready_timers_;
+  uint64_t timer_count_ = 0;
+};
+
+}  // namespace listcast::gateway
