@@ -28,7 +28,15 @@ A wrong guess: that two cores could get one epoch from a stale record. The attem
 The dropped packets also raise the track's start, so a live stream that arrives during the wait excludes everything older. Video is exempt: it starts at
 a keyframe that is requested after the move, and dropping that keyframe would cost 300 ms.
 
-**Still open.** No rule in the gateways is exact. To the new gateway, an old packet of a sender that does not answer looks the same whether or not the previous
-gateway has delivered it. `KnownIssueSlowRelayOfAStalledSenderRepeatsNoPacketAfterAMove` shows that. Only the browser knows what it has played. An exact design would
-pass each receiver's last `rtpTimestamp` (`getSynchronizationSources`) in `resume`, with the mapping from that timeline to the track's. It was not built:
-every signaling client would have to follow, to avoid repeating a few packets of 20 ms after two simultaneous faults.
+**Second fix.** The limit of 100 ms left a case: a sender that is stalled for longer, while its packets wait in a slow relay. To the new gateway, such a packet
+looks the same whether or not the previous gateway has delivered it.
+
+| Option | Assessment |
+|---|---|
+| The browser passes its last `rtpTimestamp` in `resume` | Exact, but every signaling client would have to follow |
+| The record reserves sequence numbers that the gateway may deliver | Exact, but each move skips up to the second between two records |
+| The sender names its next sequence numbers when it learns of the move, and audio starts there (**chosen**) | Exact for a sender that answers. A move costs the round trip to the sender, also beyond 100 ms. |
+
+The acknowledgement alone is not enough: it can take a fast path and overtake an old packet. The answer must also come from the epoch of the packet: in 1 of 300 seeds, the sender's previous host answered first. A sender that does not answer is delivered after 1.6 s, which
+is longer than its uplink and the downlink together keep a packet. A one-way partition therefore costs 1.6 s of audio at a move, and not all of it.
+Video is not covered, because it starts at a keyframe.

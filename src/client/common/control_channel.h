@@ -56,6 +56,9 @@ class ControlChannel {
   uint64_t get_state_version() const { return state_version_; }
   uint64_t get_acknowledged_version() const { return acknowledged_version_; }
   Duration get_round_trip_time() const { return round_trip_time_; }
+  uint32_t get_epoch() const { return state_version_ >> kEpochShift; }
+  // The newest epoch of the peer that this member has heard from.
+  uint32_t get_peer_epoch() const { return peer_state_version_ >> kEpochShift; }
   bool has_peer_state() const { return peer_state_version_ > 0; }
   // Whether the peer has acknowledged this member's state and roster version.
   bool is_synchronized() const;

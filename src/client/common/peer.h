@@ -86,6 +86,9 @@ struct Peer {
   TrackMask declined_tracks = 0;
   google::protobuf::RepeatedPtrField<proto::TrackPause> pauses;
   google::protobuf::RepeatedPtrField<proto::ObservedAddress> observed_addresses;
+  proto::ResumptionPoint resumption_point;
+  // Whether the application's source filter and preferences admit the peer's video.
+  bool is_video_expected = false;
   // When all of the peer's video was last declined or withheld.
   TimePoint video_start_time = TimePoint::min();
   uint32_t video_limit_kbps = 0;

@@ -128,6 +128,9 @@ void ControlPlane::publish_state(TimePoint now, proto::PeerState shared_state) {
     state.set_declined_tracks(peer.declined_tracks);
     *state.mutable_pauses() = peer.pauses;
     *state.mutable_observed_addresses() = peer.observed_addresses;
+    state.clear_resumption_point();
+    if (peer.resumption_point.epoch() > 0 || first_version_ != 0)
+      *state.mutable_resumption_point() = peer.resumption_point;
     state.set_video_limit_kbps(peer.video_limit_kbps);
     state.set_forwarding_offer_kbps(peer.forwarding_offer_kbps);
     // A peer that knows a track gets its next packet, so it learns of none until it is listed. The

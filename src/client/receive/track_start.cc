@@ -1,19 +1,37 @@
 #include "client/receive/track_start.h"
 
-#include "client/common/repair_message.h"
-
 namespace listcast::client {
+namespace {
+
+// Whether the sender's host of `epoch` has answered this member's move.
+bool has_answered_move(const Peer& sender, uint64_t epoch) {
+  const ControlChannel& channel = sender.channel;
+  const proto::PeerState& state = sender.remote_state;
+  // Release 0.5.0 sends no resumption point.
+  return channel.get_acknowledged_version() >> kEpochShift == channel.get_epoch() &&
+         channel.get_peer_epoch() >= epoch &&
+         (!state.has_resumption_point() || state.resumption_point().epoch() >= channel.get_epoch());
+}
+
+// Whether the sender has sent the packet before it learned of this member's move.
+bool precedes_move(const Peer& sender, const wire::MediaHeader& header) {
+  const proto::ResumptionPoint& point = sender.remote_state.resumption_point();
+  const int track_id = to_integer(header.track);
+  return track_id < point.next_sequences_size() && header.sequence < point.next_sequences(track_id);
+}
+
+}  // namespace
 
 bool TrackStart::admit_record(TimePoint now, const Peer& sender, const wire::MediaHeader& header) {
-  const ControlChannel& channel = sender.channel;
   if (header.sequence < min_sequence_) return false;
   wait_end_time_ = std::min(wait_end_time_, now + kMaxWait);
-  // What the sender sends after it has acknowledged the move is new. Video waits for a keyframe.
-  const bool may_precede_move =
-      header.media_class == wire::MediaClass::kAudio && now < wait_end_time_ &&
-      channel.get_acknowledged_version() < get_epoch_start(channel.get_state_version());
+  const bool awaits_sender =
+      now < wait_end_time_ && !has_answered_move(sender, header.sequence >> kEpochShift);
+  // Video waits for a keyframe that is requested after the move.
+  const bool may_be_repeated = header.media_class == wire::MediaClass::kAudio &&
+                               (awaits_sender || precedes_move(sender, header));
   const bool may_be_replay = header.is_resent && now < introduction_time_ + kMaxRepairDuration;
-  if (!may_precede_move && !may_be_replay) return true;
+  if (!may_be_repeated && !may_be_replay) return true;
   min_sequence_ = header.sequence + 1;
   return false;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/common/peer.h"
+#include "client/common/repair_message.h"
 #include "wire/records.h"
 
 namespace listcast::client {
@@ -10,8 +11,9 @@ namespace listcast::client {
 // a stalled previous host of its sender. See journal/bug-repeated-audio-after-a-move.md.
 class TrackStart {
  public:
-  // Bounds the silence that a distant sender's round trip adds to a move.
-  static constexpr Duration kMaxWait = 100ms;
+  // For a sender that does not hear this member. No packet is queued longer on its uplink and on
+  // the downlink together.
+  static constexpr Duration kMaxWait = 2 * kMaxRepairDuration;
 
   // `introduction_time` is when this host learned of the sender.
   explicit TrackStart(TimePoint introduction_time) : introduction_time_(introduction_time) {}

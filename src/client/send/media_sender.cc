@@ -22,6 +22,7 @@ constexpr double kMaxStaticKbps = 100;
 void MediaSender::update_tracks(TimePoint now) {
   while (tracks_.size() < catalog_.get_id_limit())
     tracks_.push_back({.next_sequence = first_sequence_});
+  for (Peer& peer : peers_.list_peers()) mark_resumption_point(peer);
   for (size_t id = 0; id < tracks_.size(); ++id) {
     Track& track = tracks_[id];
     const TrackCatalog::Entry* entry = catalog_.find_track(id);
@@ -65,6 +66,14 @@ void MediaSender::update_tracks(TimePoint now) {
       }
     }
   }
+}
+
+void MediaSender::mark_resumption_point(Peer& peer) const {
+  proto::ResumptionPoint& point = peer.resumption_point;
+  if (point.epoch() == peer.channel.get_peer_epoch()) return;
+  point.set_epoch(peer.channel.get_peer_epoch());
+  point.clear_next_sequences();
+  for (const Track& track : tracks_) point.add_next_sequences(track.next_sequence);
 }
 
 bool MediaSender::is_active(TimePoint now, uint8_t track_id) const {

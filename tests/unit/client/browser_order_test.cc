@@ -1,5 +1,5 @@
 // A browser outlives the cores that serve it, so the order of its packets spans all of them.
-#include "tests/support/known_issue.h"
+#include "client/receive/track_start.h"
 #include "tests/unit/client/call_fixture.h"
 
 namespace listcast::client {
@@ -128,10 +128,21 @@ TEST_P(BrowserOrderTest, SlowRelayRepeatsNoPacketAfterAMove) {
   EXPECT_EQ(violation_count_, 0);
 }
 
-// Only the browser knows what it has played. See journal/bug-repeated-audio-after-a-move.md.
-TEST_P(BrowserOrderTest, KnownIssueSlowRelayOfAStalledSenderRepeatsNoPacketAfterAMove) {
+TEST_P(BrowserOrderTest, SlowRelayOfAStalledSenderRepeatsNoPacketAfterAMove) {
   move_behind_slow_relay(/*sender_stall=*/1s);
-  testing::expect_known_issue([&] { EXPECT_EQ(violation_count_, 0); });
+  EXPECT_EQ(violation_count_, 0);
+}
+
+TEST_P(BrowserOrderTest, SenderThatDoesNotHearOfTheMoveIsDeliveredAgain) {
+  start_browsers();
+  Participant& sender = *browsers_[0].host;
+  // Admits the relay's feedback, and no state of the receiver.
+  sender.downlink.mtu = 100;
+  browsers_[1].host->port.is_stopped = true;
+  resume_browser(browsers_[1], browsers_[1].host->site);
+  run_call(TrackStart::kMaxWait + 400ms);
+  EXPECT_GT(browsers_[1].capture_times[sender.member_id], now() - 200ms);
+  EXPECT_EQ(violation_count_, 0);
 }
 
 }  // namespace
