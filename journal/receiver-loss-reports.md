@@ -21,6 +21,9 @@ were missing, too mild or false. The receiver has exact gaps.
 
 **Costs.** Older clients get no row. A home link's residual loss in a trace is of all its streams.
 
-**Limit.** Skipped packets do not count. An independent tester dropped 60% on a downlink for 10 s: the row had 453 to 497 lost packets, while about 1,330 were not delivered, most of them video that was turned off.
+**Video that is turned off.** At first only lost packets counted. An independent tester dropped 60% on a downlink for 10 s: the row had 453 to 497 lost packets, while about 1,330 were not delivered, most of them video that was turned off.
+Counting `skipped` gaps as well was rejected: they also cover layer switches and the application's own choices, and appear only when the video returns.
+A report now has the seconds in which an expected source delivered nothing on any layer, whatever the cause. The episode lasts until that video returns.
+Video that is off without any loss still opens no episode, so a slow link sends no reports.
 
 **Tests.** `LossReportTest` compares rows with the application's gaps, and has the four former known issues. `LossReporterTest` checks 200 seeds for double counting.

@@ -81,6 +81,8 @@ std::string describe_evidence(const json& event) {
       text += fmt::format(", the worst of {} flows", count);
     }
   }
+  if (event.contains("video_outages"))
+    text += fmt::format(", {} s without video", event.at("report").at("video_outage_s").dump());
   return text;
 }
 

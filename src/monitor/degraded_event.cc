@@ -19,6 +19,11 @@ bool explains_loss(const json& cause, const json& event) {
   return 2 * cause.value("loss_percent", 100.0) >= event.at("loss_percent").get<double>();
 }
 
+// Orders the reports of one episode.
+std::pair<uint64_t, uint64_t> get_progress(const json& report) {
+  return {report.at("lost"), report.value("video_outage_s", uint64_t{0})};
+}
+
 // Returns nothing for a link that may not be on the path of `flow`.
 std::optional<Relation> find_relation(const json& hop, const json& flow) {
   const json& type = hop.at("type");
@@ -37,7 +42,7 @@ bool is_receiver_report(const json& event) {
 }
 
 void merge_receiver_reports(json other, json& event) {
-  if (other.at("report").at("lost") > event.at("report").at("lost")) event.swap(other);
+  if (get_progress(other.at("report")) > get_progress(event.at("report"))) event.swap(other);
   const auto is_same = [&](const char* field) {
     return other.at("flow").at(field) == event.at("flow").at(field);
   };

@@ -195,7 +195,16 @@ json ApiFormat::format_event(const Degradation& degradation) const {
   event["flow"] = format_stream(detail.worst_flow.stream);
   event["flow"].update(
       {{"receiver", to_integer(receiver.member)}, {"degraded_sender_count", senders.size()}});
-  event["report"] = {{"episode", degradation.key.episode}, {"lost", detail.lost_count}};
+  uint64_t outage_second_count = 0;
+  for (const VideoOutage& outage : detail.video_outages) {
+    json entry = format_stream({receiver.call, outage.sender, outage.track});
+    entry["duration_s"] = outage.second_count;
+    event["video_outages"].push_back(std::move(entry));
+    outage_second_count += outage.second_count;
+  }
+  event["report"] = {{"episode", degradation.key.episode},
+                     {"lost", detail.lost_count},
+                     {"video_outage_s", outage_second_count}};
   return event;
 }
 

@@ -4,12 +4,13 @@ namespace listcast::telemetry {
 namespace {
 
 constexpr size_t kMaxVarintSize = 10;
-constexpr size_t kMaxHeaderSize = 2 * kMaxVarintSize + 1;
+constexpr size_t kMaxHeaderSize = 2 * kMaxVarintSize + 2;
 constexpr size_t kMaxFlowSize = sizeof(MemberId) + sizeof(TrackId) + 8 * kMaxVarintSize;
 // Keeps the counts exact in JSON and SQLite.
 constexpr uint64_t kMaxCount = uint64_t{1} << 53;
 constexpr Duration kAgeUnit = 100ms;
 constexpr uint64_t kMaxAge = 24h / kAgeUnit;
+constexpr uint64_t kMaxOutageSeconds = UINT32_MAX;
 
 void write_count(ByteWriter& writer, const LossCount& count) {
   writer.write_varint(count.sent);
@@ -34,7 +35,7 @@ bool is_valid_flow(const FlowLoss& flow) {
 }  // namespace
 
 Bytes encode_loss_report(const LossReport& report) {
-  Bytes record(kMaxHeaderSize + report.flows.size() * kMaxFlowSize);
+  Bytes record(kMaxHeaderSize + (report.flows.size() + report.video_outages.size()) * kMaxFlowSize);
   ByteWriter writer(record);
   writer.write_varint(report.episode);
   writer.write_varint(report.lost_count);
@@ -44,6 +45,12 @@ Bytes encode_loss_report(const LossReport& report) {
     writer.write(flow.track);
     for (const LossCount& count : {flow.recent, flow.peak, flow.total}) write_count(writer, count);
     for (const Duration age : {flow.start_age, flow.end_age}) writer.write_varint(age / kAgeUnit);
+  }
+  if (!report.video_outages.empty()) writer.write<uint8_t>(report.video_outages.size());
+  for (const VideoOutage& outage : report.video_outages) {
+    writer.write(outage.sender);
+    writer.write(outage.track);
+    writer.write_varint(outage.second_count);
   }
   record.resize(writer.get_written().size());
   return record;
@@ -60,6 +67,12 @@ std::optional<LossReport> parse_loss_report(ByteView record) {
     flow = {reader.read<MemberId>(), reader.read<TrackId>(), read_count(reader), read_count(reader),
             read_count(reader),      read_age(reader),       read_age(reader)};
   }
+  const size_t outage_count = reader.get_remaining_size() > 0 ? reader.read<uint8_t>() : 0;
+  if (outage_count > kMaxReportedFlowCount) return std::nullopt;
+  report.video_outages.resize(outage_count);
+  for (VideoOutage& outage : report.video_outages)
+    outage = {reader.read<MemberId>(), reader.read<TrackId>(),
+              std::min(reader.read_varint(), kMaxOutageSeconds)};
   if (!reader.is_valid() || !std::ranges::all_of(report.flows, is_valid_flow)) return std::nullopt;
   return report;
 }

@@ -36,6 +36,17 @@ struct FlowLoss {
   friend bool operator==(const FlowLoss&, const FlowLoss&) = default;
 };
 
+// The seconds in which a video source that the receiver expected delivered nothing, because it was
+// lost, declined for lack of bandwidth or withheld.
+struct VideoOutage {
+  MemberId sender{};
+  // The source's lowest layer.
+  TrackId track{};
+  uint64_t second_count = 0;
+
+  friend bool operator==(const VideoOutage&, const VideoOutage&) = default;
+};
+
 struct LossReport {
   // Identifies a period that ends when no degraded flow has lost a packet for one loss window.
   uint64_t episode = 0;
@@ -43,6 +54,8 @@ struct LossReport {
   uint64_t lost_count = 0;
   // At most kMaxReportedFlowCount.
   std::vector<FlowLoss> flows;
+  // Of the episode. At most kMaxReportedFlowCount.
+  std::vector<VideoOutage> video_outages;
 
   friend bool operator==(const LossReport&, const LossReport&) = default;
 };

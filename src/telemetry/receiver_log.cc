@@ -61,6 +61,7 @@ void ReceiverLog::extend_degradation(TimePoint now, const Hop& receiver, const L
   detail->peak = worst->peak;
   detail->duration = worst->start_age - worst->end_age;
   detail->flows = std::move(flows);
+  detail->video_outages = report.video_outages;
   detail->lost_count = report.lost_count;
 }
 

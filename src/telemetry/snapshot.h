@@ -11,6 +11,7 @@
 #include "base/socket_address.h"
 #include "telemetry/episode_log.h"
 #include "telemetry/loss_period.h"
+#include "telemetry/loss_report.h"
 
 namespace listcast::telemetry {
 
@@ -95,6 +96,7 @@ struct DegradationDetail {
   LossCount peak;
   Duration duration{};
   std::vector<StreamLoss> flows;
+  std::vector<VideoOutage> video_outages;
   uint64_t lost_count = 0;
   RelayId relay = kNoRelay;  // That has received the report
   WorstHop after_repair;

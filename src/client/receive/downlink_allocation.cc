@@ -117,6 +117,7 @@ Demand allocate_downlink(TimePoint now, TimePoint receive_time, const PeerTable&
     };
     if (std::ranges::none_of(peer->remote_state.tracks(), is_expected))
       peer->video_start_time = now;
+    peer->is_video_expected = peer->is_accepted && preference.is_enabled;
     if (peer->is_accepted) {
       for (const proto::Track& track : peer->remote_state.tracks()) {
         if (track.is_video() || track.is_muted()) continue;

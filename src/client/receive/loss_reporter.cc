@@ -50,6 +50,8 @@ void LossReporter::extend_degradation(TimePoint now, TimePoint loss_time, Flow& 
 }
 
 telemetry::LossReport LossReporter::finish_round(TimePoint now, bool has_relay) {
+  count_video_outages(std::ranges::any_of(
+      flows_, [&](const auto& entry) { return entry.second.window.get_sum(now).lost > 0; }));
   // By then, no window has a loss that this episode has counted.
   if (lost_count_ > 0 && has_relay && ++repetition_count_ > kWindowSeconds) end_episode();
   std::erase_if(flows_, [&](const auto& entry) {
@@ -72,12 +74,31 @@ telemetry::LossReport LossReporter::finish_round(TimePoint now, bool has_relay) 
     const telemetry::FlowLoss& flow = report.flows.back();
     if (flow.recent.sent == 0) flows_.erase({flow.sender, flow.track});
   }
+  for (const auto& [key, second_count] : outage_second_counts_)
+    report.video_outages.push_back({key.first, key.second, second_count});
   return report;
+}
+
+void LossReporter::count_video_outages(bool has_recent_loss) {
+  std::set<FlowKey> sources = std::exchange(silent_sources_, {});
+  if (lost_count_ == 0 && !has_recent_loss) {
+    outage_second_counts_.clear();
+    unrelated_sources_ = std::move(sources);
+    return;
+  }
+  std::erase_if(unrelated_sources_, [&](const FlowKey& key) { return !sources.contains(key); });
+  for (const FlowKey& key : sources) {
+    if (outage_second_counts_.size() < kMaxReportedFlowCount || outage_second_counts_.contains(key))
+      ++outage_second_counts_[key];
+    // The episode lasts until the video that its loss has stopped returns.
+    if (!unrelated_sources_.contains(key)) repetition_count_ = 0;
+  }
 }
 
 void LossReporter::end_episode() {
   ++episode_;
   lost_count_ = 0;
+  outage_second_counts_.clear();
   for (auto& [key, flow] : flows_) flow.degradation.reset();
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "telemetry/loss_report.h"
 
@@ -23,6 +24,8 @@ class LossReporter {
 
   // Call it for each flow with packets, and then finish_round.
   void add_sample(TimePoint now, MemberId sender, TrackId track, const FlowSample& sample);
+  // A video source that the application expects has delivered nothing in this round.
+  void add_video_outage(MemberId sender, TrackId track) { silent_sources_.insert({sender, track}); }
   // Returns the report, which has no flows if there is nothing to send. While `has_relay` is false,
   // no episode ends.
   telemetry::LossReport finish_round(TimePoint now, bool has_relay);
@@ -45,9 +48,15 @@ class LossReporter {
   };
 
   void extend_degradation(TimePoint now, TimePoint loss_time, Flow& flow);
+  void count_video_outages(bool has_recent_loss);
   void end_episode();
 
-  std::map<std::pair<MemberId, TrackId>, Flow> flows_;
+  using FlowKey = std::pair<MemberId, TrackId>;
+  std::map<FlowKey, Flow> flows_;
+  // Of this round, and those that were already silent before the loss.
+  std::set<FlowKey> silent_sources_;
+  std::set<FlowKey> unrelated_sources_;
+  std::map<FlowKey, uint32_t> outage_second_counts_;
   uint64_t episode_ = 0;
   uint64_t lost_count_ = 0;
   // The rounds with a relay since `lost_count_` last grew.

@@ -2,6 +2,7 @@
 
 #include "client/common/forwarding_signature.h"
 #include "client/paths/direct_records.h"
+#include "client/rate/layer_fitting.h"
 #include "link/timing.h"
 
 namespace listcast::client {
@@ -136,21 +137,39 @@ void MediaReceiver::handle_timeout(TimePoint now, TimePoint pending_repair_time)
   }
 }
 
-void MediaReceiver::sample_flows(TimePoint now, const Peer& sender) {
+TrackMask MediaReceiver::sample_flows(TimePoint now, const Peer& sender) {
+  TrackMask delivered_tracks = 0;
   for (uint8_t track_id = 0; TrackReceiver & track : tracks_[sender.slot]) {
     const FlowSample sample = track.take_sample(now);
+    if (sample.count.sent > sample.count.lost) delivered_tracks |= to_bit(track_id);
     if (sample.count.sent > 0 && sender.is_accepted) {
       loss_reporter_.add_sample(now, sender.member.id, TrackId{track_id}, sample);
     }
     has_loss_ |= track.has_unsampled_loss();
     ++track_id;
   }
+  return delivered_tracks;
+}
+
+void MediaReceiver::report_video_outages(const Peer& sender, TrackMask delivered_tracks) {
+  if (!sender.is_video_expected) return;
+  for (const proto::TrackPause& pause : sender.remote_state.pauses()) {
+    if (pause.track_id() < kMaxTracksPerMember) delivered_tracks |= to_bit(pause.track_id());
+  }
+  for (const auto& layers : list_video_sources(sender.remote_state.tracks())) {
+    const auto is_sending = [](const proto::Track* layer) { return layer->rate_kbps() > 0; };
+    const auto is_delivered = [&](const proto::Track* layer) {
+      return (delivered_tracks & to_bit(layer->id())) != 0;
+    };
+    if (std::ranges::any_of(layers, is_sending) && std::ranges::none_of(layers, is_delivered))
+      loss_reporter_.add_video_outage(sender.member.id, static_cast<TrackId>(layers.front()->id()));
+  }
 }
 
 void MediaReceiver::report_loss(TimePoint now, const AttachmentSet& attachments) {
   report_time_ = now + telemetry::kLossReportInterval;
   has_loss_ = false;
-  for (const Peer& peer : peers_.list_peers()) sample_flows(now, peer);
+  for (const Peer& peer : peers_.list_peers()) report_video_outages(peer, sample_flows(now, peer));
   link::Session* session = attachments.get_primary_session();
   const wire::AttachmentStatus* status = session != nullptr && session->is_responsive()
                                              ? attachments.get_primary().find_status()

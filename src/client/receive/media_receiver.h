@@ -67,7 +67,9 @@ class MediaReceiver {
 
   void handle_record(TimePoint now, Peer& sender, const wire::MediaRecord& record);
   void expire_early_records(TimePoint now);
-  void sample_flows(TimePoint now, const Peer& sender);
+  // Returns the tracks that have delivered a packet since the previous sample.
+  TrackMask sample_flows(TimePoint now, const Peer& sender);
+  void report_video_outages(const Peer& sender, TrackMask delivered_tracks);
   // Calls `update` with the track's receiver, and follows its deadline.
   template <typename Update>
   void update_track(const Peer& sender, uint8_t track_id, Update update);

@@ -35,6 +35,7 @@ export interface Event {
   recent?: LossCount & { window_s: number };
   flow?: { sender: number; receiver: number; sender_identity?: string; receiver_identity?: string };
   flows?: LossCount[];
+  report?: { video_outage_s?: number };
   backup_relay?: string | null;
   packet_count?: number;
   delay_ms?: number;

@@ -51,6 +51,7 @@ function Evidence({ event }: { event: Event }) {
     parts.push(`worst stream ${formatPercent(evidence.worst_stream.loss_percent)}`);
   }
   if (flows) parts.push(`${formatPercent(event.loss_percent ?? 0)} in the worst 12 s`);
+  if (event.report?.video_outage_s) parts.push(`${formatCount(event.report.video_outage_s)} s without video`);
   return (
     <>
       {parts.join(" · ")}

@@ -130,6 +130,28 @@ TEST_P(LossReportTest, UplinkOutageDegradesItsReceiver) {
   EXPECT_LT(std::chrono::abs(period.end - start_time - 5s), 1500ms);
 }
 
+TEST_P(LossReportTest, RowCountsTheSecondsOfDeclinedVideo) {
+  start_flow(0ms, {1.5e6});
+  interrupt_links({&receiver_->downlink}, 1400ms);
+  receiver_->core.set_downlink_limit(now(), 100e3);
+  run_for(20s);
+  receiver_->core.set_downlink_limit(now(), std::nullopt);
+  run_for(5s);
+  const auto outages = list_rows().at(0).detail.video_outages;
+  ASSERT_EQ(outages.size(), 1);
+  EXPECT_EQ(outages[0].sender, MemberId{sender_->member_id});
+  EXPECT_EQ(outages[0].track, TrackId{kVideo});
+  EXPECT_NEAR(outages[0].second_count, 21, 2);
+}
+
+TEST_P(LossReportTest, RowOmitsVideoThatTheApplicationHasDisabled) {
+  start_flow(0ms, {1.5e6});
+  receiver_->core.set_video_preference(now(), sender_->core.get_identity(), {.is_enabled = false});
+  interrupt_links({&receiver_->downlink}, 1400ms);
+  run_for(5s);
+  EXPECT_THAT(list_rows().at(0).detail.video_outages, ::testing::IsEmpty());
+}
+
 TEST_P(LossReportTest, BlackoutCountsOnTheRelayOnWhichTheTrackResumes) {
   start_flow();
   interrupt_links({&sender_->uplink, &sender_->downlink}, 1400ms);
