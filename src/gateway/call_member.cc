@@ -30,15 +30,29 @@ void CallMember::handle_datagram(TimePoint now, const SocketAddress& source, Mut
                                  Duration read_delay) {
   now_ = now;
   core_.handle_datagram(now, source, datagram, read_delay);
-  client::dispatch_events(core_, *this);
+  dispatch_events();
+}
+
+void CallMember::dispatch_events() {
+  while (const std::optional<client::Event> event = core_.poll_event()) {
+    if (const auto* packet = std::get_if<client::PacketEvent>(&*event)) {
+      handle_packet(source_packets_.get_packet(*packet));
+    } else {
+      client::dispatch_event(*event, *this);
+    }
+  }
 }
 
 bool CallMember::send_media(TimePoint now, uint8_t track_id, ByteView payload, PacketFlags flags) {
   const bool is_accepted = core_.send(now, track_id, payload, flags).error == ErrorCode::kOk;
-  if (is_accepted) speaker_detector_.add_packet(now, member_id_, payload);
-  // At a low rate, one unsent frame would count as a backlog when the next one begins. Audio
-  // leaves with handle_timeout, so a long round sends each browser's packets as one datagram.
-  if (flags.is_end_of_frame && local_tracks_.is_video(track_id)) core_.flush(now);
+  if (!local_tracks_.is_video(track_id)) {
+    const std::optional<rtp::Packet> packet = rtp::parse_packet(payload);
+    if (is_accepted && packet) speaker_detector_.add_packet(now, member_id_, *packet);
+  } else if (flags.is_end_of_frame) {
+    // At a low rate, one unsent frame would count as a backlog when the next one begins. Audio
+    // leaves with handle_timeout, so a long round sends each browser's packets as one datagram.
+    core_.flush(now);
+  }
   return is_accepted;
 }
 
@@ -111,7 +125,7 @@ void CallMember::handle_timeout(TimePoint now) {
   if (core_.get_state() == MembershipState::kJoined) exchange_browser_data();
   if (layer_count_ != video_.get_layer_count()) converge_video_preferences();
   if (now >= core_.get_next_deadline()) core_.handle_timeout(now);
-  client::dispatch_events(core_, *this);
+  dispatch_events();
   const auto can_report = [&] {
     return core_.get_state() == MembershipState::kJoined && !handler_.is_backlogged();
   };
@@ -345,18 +359,20 @@ void CallMember::on_removed(RemovalReason reason) {
       "", true);
 }
 
-void CallMember::on_packet(const PacketView& packet) {
-  const RemoteTracks::Track* track = remote_tracks_.find_track(packet.sender_id, packet.track_id);
+void CallMember::handle_packet(const rtp::SourcePacket& packet) {
+  const PacketView& view = packet.get_view();
+  const RemoteTracks::Track* track = remote_tracks_.find_track(view.sender_id, view.track_id);
   if (track == nullptr) return;
   quality_meter_.count_packet(packet, track->source.track_id);
-  if (packet.kind == TrackKind::kVideo)
-    return video_.push_packet(now_, track->info.config.layer, packet);
-  speaker_detector_.add_packet(now_, packet.sender_id, packet.payload);
+  if (view.kind == TrackKind::kVideo) return video_.push_packet(now_, track->layer, packet);
+  if (const rtp::Packet* media = packet.get_media())
+    speaker_detector_.add_packet(now_, view.sender_id, *media);
   connection_.send_packet(now_, track->source, packet, *track->codec);
 }
 
-void CallMember::deliver_video(TimePoint now, const PacketView& packet, bool is_shed) {
-  const RemoteTracks::Track* track = remote_tracks_.find_track(packet.sender_id, packet.track_id);
+void CallMember::deliver_video(TimePoint now, const rtp::SourcePacket& packet, bool is_shed) {
+  const PacketView& view = packet.get_view();
+  const RemoteTracks::Track* track = remote_tracks_.find_track(view.sender_id, view.track_id);
   if (track == nullptr || core_.get_state() != MembershipState::kJoined) return;
   connection_.get_downlink().set_shedding(is_shed);
   connection_.send_packet(now, track->source, packet, *track->codec);
@@ -368,7 +384,7 @@ void CallMember::on_gap(const Gap& gap) {
   if (gap.reason == GapReason::kLost) quality_meter_.count_loss(gap.sender_id, gap.count);
   const RemoteTracks::Track* track = remote_tracks_.find_track(gap.sender_id, gap.track_id);
   if (track != nullptr && track->codec->kind == TrackKind::kVideo)
-    return video_.push_gap(now_, track->info.config.layer, gap);
+    return video_.push_gap(now_, track->layer, gap);
   deliver_gap(gap);
 }
 

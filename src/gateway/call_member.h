@@ -5,6 +5,7 @@
 #include "gateway/quality_meter.h"
 #include "gateway/reachability_monitor.h"
 #include "gateway/remote_tracks.h"
+#include "gateway/source_packet_cache.h"
 #include "gateway/speaker_detector.h"
 #include "gateway/video_scheduler.h"
 
@@ -34,10 +35,12 @@ class CallMember final : private Listener, private VideoScheduler::Receiver {
 
   // All references outlive the member. `token` is the core's.
   CallMember(client::ClientCore& core, std::string token, webrtc::PeerConnection& connection,
-             const LocalTracks& local_tracks, VideoScheduler& scheduler, Handler& handler)
+             const LocalTracks& local_tracks, VideoScheduler& scheduler,
+             SourcePacketCache& source_packets, Handler& handler)
       : core_(core),
         connection_(connection),
         local_tracks_(local_tracks),
+        source_packets_(source_packets),
         handler_(handler),
         video_(scheduler, *this),
         token_(std::move(token)) {}
@@ -63,13 +66,15 @@ class CallMember final : private Listener, private VideoScheduler::Receiver {
   void on_request_completed(const RequestResult& result) override;
   void on_roster_changed(const RosterInfo& roster) override;
   void on_removed(RemovalReason reason) override;
-  void on_packet(const PacketView& packet) override;
   void on_gap(const Gap& gap) override;
   void on_track_event(TrackEvent event, const TrackInfo& track) override;
   void on_keyframe_request(uint8_t track_id) override;
   void on_target_bit_rate(uint64_t bits_per_second) override;
-  void deliver_video(TimePoint now, const PacketView& packet, bool is_shed) override;
+  void deliver_video(TimePoint now, const rtp::SourcePacket& packet, bool is_shed) override;
   void deliver_gap(const Gap& gap) override;
+
+  void dispatch_events();
+  void handle_packet(const rtp::SourcePacket& packet);
 
   void converge_token(const StateRequest& state);
   void converge_source_filter();
@@ -95,6 +100,7 @@ class CallMember final : private Listener, private VideoScheduler::Receiver {
   client::ClientCore& core_;
   webrtc::PeerConnection& connection_;
   const LocalTracks& local_tracks_;
+  SourcePacketCache& source_packets_;
   Handler& handler_;
   VideoScheduler::Registration video_;
   // The time of the call in progress, for the listener's methods.

@@ -8,6 +8,7 @@
 #include "gateway/gateway_config.h"
 #include "gateway/host.h"
 #include "gateway/ice_server.h"
+#include "gateway/source_packet_cache.h"
 #include "gateway/timer_queue.h"
 #include "gateway/video_scheduler.h"
 #include "webrtc/dtls.h"
@@ -31,6 +32,7 @@ struct CoreResources {
   TimerQueue timers;
   Admission admission;
   VideoScheduler video;
+  SourcePacketCache source_packets;
   std::map<std::string, std::weak_ptr<LocalCall>> calls;  // By name
   // The closed sessions that undo a join for longer than a moment.
   std::set<const BrowserSession*> cancelling_sessions;

@@ -30,7 +30,8 @@ MemberClient::MemberClient(CoreResources& resources, const std::string& token, u
             .gateway_credential = telemetry::make_gateway_credential(
                 resources.config->keys.gateway.front(), resources.config->node.name)},
            *port_, resources.random),
-      member(core, token, connection, local_tracks, resources.video, handler) {
+      member(core, token, connection, local_tracks, resources.video, resources.source_packets,
+             handler) {
   call_->clients_.push_back(this);
 }
 

@@ -1,10 +1,8 @@
 #include "gateway/quality_meter.h"
 
 #include <algorithm>
-#include <utility>
 
 #include "rtp/header_extension.h"
-#include "rtp/packet.h"
 
 namespace listcast::gateway {
 namespace {
@@ -34,14 +32,19 @@ double QualityMeter::Hop::update_loss() {
   return recent_lost_count > 1 ? recent_lost_count / recent_packet_count : 0;
 }
 
-void QualityMeter::count_packet(const PacketView& packet, uint8_t source_track_id) {
-  Sender& sender = senders_[packet.sender_id];
-  ++sender.overlay.total.packet_count;
-  const std::optional<rtp::Packet> parsed = rtp::parse_packet(packet.payload);
-  if (!parsed) return;
-  sender.silence_counts[source_track_id] = 0;
-  const ByteView loss = rtp::find_extension_element(parsed->extension, rtp::kTrackUplinkLossId);
-  sender.uplink_loss = loss.empty() ? 0 : loss[0] / 256.0;
+QualityMeter::Arrivals& QualityMeter::get_arrivals(uint32_t member_id) {
+  const auto found = std::ranges::find(arrivals_, member_id, &Arrivals::member_id);
+  return found != arrivals_.end() ? *found : arrivals_.emplace_back(member_id);
+}
+
+void QualityMeter::count_packet(const rtp::SourcePacket& packet, uint8_t source_track_id) {
+  Arrivals& arrivals = get_arrivals(packet.get_view().sender_id);
+  ++arrivals.packet_count;
+  const rtp::Packet* media = packet.get_media();
+  if (media == nullptr) return;
+  arrivals.source_mask |= 1 << source_track_id;
+  const ByteView loss = rtp::find_extension_element(media->extension, rtp::kTrackUplinkLossId);
+  arrivals.uplink_loss = loss.empty() ? 0 : loss[0];
 }
 
 void QualityMeter::count_loss(uint32_t member_id, uint64_t count) {
@@ -66,14 +69,17 @@ std::vector<MemberQuality> QualityMeter::describe_members(const std::vector<Expe
                         ? describe_member(own_member_id, downlink_loss, "downlink", "your downlink")
                         : describe_member(own_member_id, uplink_loss_, "uplink", "your uplink"));
   for (const Expectation& expectation : others) members.push_back(describe_sender(expectation));
+  arrivals_.clear();
   return members;
 }
 
 MemberQuality QualityMeter::describe_sender(const Expectation& expectation) {
   const auto& [id, identity, is_disconnected, track_ids, is_unheard] = expectation;
   Sender& sender = senders_[id];
+  const Arrivals arrivals = get_arrivals(id);
+  sender.overlay.total.packet_count += arrivals.packet_count;
   const double upstream_loss = sender.overlay.update_loss();
-  const double uplink_loss = std::exchange(sender.uplink_loss, 0);
+  const double uplink_loss = arrivals.uplink_loss / 256.0;
   MemberQuality entry =
       uplink_loss > upstream_loss
           ? describe_member(id, uplink_loss, "uplink", "the uplink of " + identity)
@@ -83,6 +89,7 @@ MemberQuality QualityMeter::describe_sender(const Expectation& expectation) {
                 [&](const auto& count) { return !expectation.track_ids.contains(count.first); });
   std::vector<uint8_t>& stalled_ids = entry.stalled_track_ids;
   for (const uint8_t track_id : track_ids) {
+    if ((arrivals.source_mask >> track_id & 1) != 0) sender.silence_counts[track_id] = 0;
     if (sender.silence_counts[track_id]++ >= kMinStallCount) stalled_ids.push_back(track_id);
   }
   sender.disconnection_count = is_disconnected ? sender.disconnection_count + 1 : 0;

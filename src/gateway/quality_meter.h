@@ -4,6 +4,7 @@
 #include <set>
 
 #include "gateway/signaling_events.h"
+#include "rtp/source_packet.h"
 #include "webrtc/counters.h"
 
 namespace listcast::gateway {
@@ -25,7 +26,7 @@ class QualityMeter {
   };
 
   // `source_track_id` names the packet's simulcast group.
-  void count_packet(const PacketView& packet, uint8_t source_track_id);
+  void count_packet(const rtp::SourcePacket& packet, uint8_t source_track_id);
   void count_loss(uint32_t member_id, uint64_t count);
   // Returns the browser itself first. Call it every second, with running totals.
   std::vector<MemberQuality> describe_members(const std::vector<Expectation>& others,
@@ -44,17 +45,27 @@ class QualityMeter {
     double recent_lost_count = 0;
   };
 
+  // What a member's packets have shown since the last description.
+  struct Arrivals {
+    uint32_t member_id = 0;
+    uint32_t packet_count = 0;
+    // By track id.
+    uint16_t source_mask = 0;
+    // In 256ths, as its gateway has announced it.
+    uint8_t uplink_loss = 0;
+  };
+
   struct Sender {
     Hop overlay;
-    // As its gateway has announced it since the last description.
-    double uplink_loss = 0;
     // The descriptions since each source's last packet, and those that found it disconnected.
     std::map<uint8_t, int> silence_counts;
     int disconnection_count = 0;
   };
 
+  Arrivals& get_arrivals(uint32_t member_id);
   MemberQuality describe_sender(const Expectation& expectation);
 
+  std::vector<Arrivals> arrivals_;
   double uplink_loss_ = 0;
   Hop uplink_;
   Hop downlink_;

@@ -5,46 +5,47 @@ namespace listcast::gateway {
 void RemoteTracks::handle_track_event(TrackEvent event, const TrackInfo& info) {
   const rtp::Codec* codec = rtp::find_codec(info.config.codec);
   if (event == TrackEvent::kUnpublished || codec == nullptr || codec->kind != info.config.kind) {
-    tracks_.erase({info.member_id, info.track_id});
+    infos_.erase({info.member_id, info.track_id});
   } else {
-    tracks_[{info.member_id, info.track_id}] = {info, codec};
+    infos_[{info.member_id, info.track_id}] = info;
   }
-  for (auto& [id, track] : tracks_) {
-    if (id.member_id != info.member_id) continue;
-    track.source = id;
-    const uint8_t group = track.info.config.simulcast_group;
-    for (const auto& [other_id, other] : tracks_) {
-      if (group != 0 && other_id.member_id == id.member_id &&
-          other.info.config.simulcast_group == group &&
-          other.info.config.layer < tracks_.at(track.source).info.config.layer) {
-        track.source = other_id;
-      }
-    }
+  tracks_.clear();
+  for (const auto& [id, track] : infos_) {
+    tracks_.push_back({id.member_id, id.track_id, track.config.layer, find_source(track),
+                       rtp::find_codec(track.config.codec)});
   }
 }
 
-const RemoteTracks::Track* RemoteTracks::find_track(uint32_t member_id, uint8_t track_id) const {
-  const auto entry = tracks_.find({member_id, track_id});
-  return entry != tracks_.end() ? &entry->second : nullptr;
+webrtc::SourceId RemoteTracks::find_source(const TrackInfo& info) const {
+  const TrackInfo* lowest = &info;
+  const uint8_t group = info.config.simulcast_group;
+  for (const auto& [id, other] : infos_) {
+    if (group != 0 && id.member_id == info.member_id && other.config.simulcast_group == group &&
+        other.config.layer < lowest->config.layer) {
+      lowest = &other;
+    }
+  }
+  return {info.member_id, lowest->track_id};
 }
 
 std::vector<TrackInfo> RemoteTracks::list_sources(uint32_t member_id) const {
   std::set<webrtc::SourceId> unmuted_sources;
-  for (const auto& [id, track] : tracks_) {
-    if (id.member_id == member_id && !track.info.is_muted) unmuted_sources.insert(track.source);
+  for (const Track& track : tracks_) {
+    if (track.member_id == member_id && !get_info(track).is_muted)
+      unmuted_sources.insert(track.source);
   }
   std::vector<TrackInfo> sources;
-  for (const auto& [id, track] : tracks_) {
-    if (id.member_id != member_id || track.source != id) continue;
-    sources.emplace_back(track.info).is_muted = !unmuted_sources.contains(id);
+  for (const Track& track : tracks_) {
+    if (track.member_id != member_id || track.source.track_id != track.track_id) continue;
+    sources.emplace_back(get_info(track)).is_muted = !unmuted_sources.contains(track.source);
   }
   return sources;
 }
 
 std::vector<uint8_t> RemoteTracks::list_unmuted_layers(webrtc::SourceId source) const {
   std::vector<uint8_t> track_ids;
-  for (const auto& [id, track] : tracks_) {
-    if (track.source == source && !track.info.is_muted) track_ids.push_back(id.track_id);
+  for (const Track& track : tracks_) {
+    if (track.source == source && !get_info(track).is_muted) track_ids.push_back(track.track_id);
   }
   return track_ids;
 }
@@ -52,8 +53,8 @@ std::vector<uint8_t> RemoteTracks::list_unmuted_layers(webrtc::SourceId source) 
 std::vector<SourceDescription> RemoteTracks::describe_sources(uint32_t member_id) const {
   std::vector<SourceDescription> sources;
   for (const TrackInfo& info : list_sources(member_id)) {
-    const auto is_layer = [&](const auto& entry) {
-      return entry.second.source == webrtc::SourceId{member_id, info.track_id};
+    const auto is_layer = [&](const Track& track) {
+      return track.source == webrtc::SourceId{member_id, info.track_id};
     };
     sources.push_back({info.track_id, info.config.kind, info.config.codec, info.config.label,
                        info.is_muted,

@@ -8,15 +8,23 @@ namespace listcast::gateway {
 // The other members' tracks that a browser can play, with each simulcast group as one source.
 class RemoteTracks {
  public:
+  // What each packet needs.
   struct Track {
-    TrackInfo info;
-    const rtp::Codec* codec = nullptr;
+    uint32_t member_id = 0;
+    uint8_t track_id = 0;
+    uint8_t layer = 0;
     webrtc::SourceId source;
+    const rtp::Codec* codec = nullptr;
   };
 
   void handle_track_event(TrackEvent event, const TrackInfo& info);
   // Returns null for a track that is unknown or has another codec.
-  const Track* find_track(uint32_t member_id, uint8_t track_id) const;
+  const Track* find_track(uint32_t member_id, uint8_t track_id) const {
+    for (const Track& track : tracks_) {
+      if (track.member_id == member_id && track.track_id == track_id) return &track;
+    }
+    return nullptr;
+  }
   // Returns one track for each source of the member. It is muted if all of its layers are.
   std::vector<TrackInfo> list_sources(uint32_t member_id) const;
   // Returns their track ids.
@@ -24,7 +32,14 @@ class RemoteTracks {
   std::vector<SourceDescription> describe_sources(uint32_t member_id) const;
 
  private:
-  std::map<webrtc::SourceId, Track> tracks_;  // By the track's own ids
+  const TrackInfo& get_info(const Track& track) const {
+    return infos_.at({track.member_id, track.track_id});
+  }
+  webrtc::SourceId find_source(const TrackInfo& info) const;
+
+  std::map<webrtc::SourceId, TrackInfo> infos_;  // By the track's own ids
+  // In the same order.
+  std::vector<Track> tracks_;
 };
 
 }  // namespace listcast::gateway

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "rtp/header_extension.h"
-#include "rtp/packet.h"
 
 namespace listcast::gateway {
 namespace {
@@ -17,10 +16,8 @@ constexpr size_t kAveragedPacketCount = 50;
 
 }  // namespace
 
-void SpeakerDetector::add_packet(TimePoint now, uint32_t member_id, ByteView payload) {
-  const std::optional<rtp::Packet> packet = rtp::parse_packet(payload);
-  if (!packet) return;
-  const ByteView level = rtp::find_extension_element(packet->extension, rtp::kTrackAudioLevelId);
+void SpeakerDetector::add_packet(TimePoint now, uint32_t member_id, const rtp::Packet& packet) {
+  const ByteView level = rtp::find_extension_element(packet.extension, rtp::kTrackAudioLevelId);
   const int attenuation = (level.empty() ? UINT8_MAX : level[0]) & 0x7f;
   if (attenuation > kMaxSpeechAttenuation) return;
   Activity& activity = activities_[member_id];
@@ -30,12 +27,14 @@ void SpeakerDetector::add_packet(TimePoint now, uint32_t member_id, ByteView pay
 }
 
 std::vector<uint32_t> SpeakerDetector::list_speakers(TimePoint now) {
-  std::erase_if(activities_, [&](const auto& entry) { return now >= entry.second.end_time; });
+  absl::erase_if(activities_, [&](const auto& entry) { return now >= entry.second.end_time; });
   std::vector<uint32_t> speakers;
   for (const auto& [member_id, activity] : activities_) {
     if (activity.packet_count >= kMinPacketCount) speakers.push_back(member_id);
   }
-  std::ranges::sort(speakers, {}, [&](uint32_t id) { return activities_.at(id).mean_attenuation; });
+  std::ranges::sort(speakers, {}, [&](uint32_t id) {
+    return std::pair(activities_.at(id).mean_attenuation, id);
+  });
   return speakers;
 }
 

@@ -1,17 +1,18 @@
 #pragma once
 
-#include <map>
+#include <absl/container/flat_hash_map.h>
 
-#include "base/bytes.h"
-#include "base/time.h"
+#include <vector>
+
+#include "rtp/packet.h"
 
 namespace listcast::gateway {
 
 // Finds who speaks from the audio levels that senders put into their packets.
 class SpeakerDetector {
  public:
-  // `payload` is that of an audio track.
-  void add_packet(TimePoint now, uint32_t member_id, ByteView payload);
+  // `packet` is that of an audio track.
+  void add_packet(TimePoint now, uint32_t member_id, const rtp::Packet& packet);
   // Returns the loudest first.
   std::vector<uint32_t> list_speakers(TimePoint now);
 
@@ -23,7 +24,7 @@ class SpeakerDetector {
     double mean_attenuation = 0;
   };
 
-  std::map<uint32_t, Activity> activities_;
+  absl::flat_hash_map<uint32_t, Activity> activities_;
 };
 
 }  // namespace listcast::gateway

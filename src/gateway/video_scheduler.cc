@@ -39,17 +39,14 @@ VideoScheduler::Registration::~Registration() {
 }
 
 void VideoScheduler::Registration::push_packet(TimePoint now, size_t layer,
-                                               const PacketView& packet) {
+                                               const rtp::SourcePacket& packet) {
   const Queue::Rank rank = add_layer(layer);
   if (scheduler_.has_budget() && scheduler_.queue_.can_bypass(rank)) {
     ++scheduler_.served_count_;
     was_served_ = true;
     return receiver_.deliver_video(now, packet, /*is_shed=*/false);
   }
-  PacketView header = packet;
-  header.sender_identity = {};
-  scheduler_.push_item(now, rank,
-                       {handle_, header, {packet.payload.begin(), packet.payload.end()}});
+  scheduler_.push_item(now, rank, {handle_, packet});
 }
 
 void VideoScheduler::Registration::push_gap(TimePoint now, size_t layer, const Gap& gap) {
@@ -181,9 +178,8 @@ void VideoScheduler::push_item(TimePoint now, Queue::Rank rank, Item item) {
 void VideoScheduler::deliver_item(TimePoint now, Item&& item, bool is_shed) {
   if (*item.registration == nullptr) return;
   Registration& registration = **item.registration;
-  auto* packet = std::get_if<PacketView>(&item.event);
+  const auto* packet = std::get_if<rtp::SourcePacket>(&item.event);
   if (packet == nullptr) return registration.receiver_.deliver_gap(std::get<Gap>(item.event));
-  packet->payload = item.payload;
   served_count_ += is_shed ? 0 : 1;
   registration.was_served_ |= !is_shed;
   registration.receiver_.deliver_video(now, *packet, is_shed);

@@ -4,10 +4,9 @@
 #include <optional>
 #include <variant>
 
-#include "base/bytes.h"
 #include "base/rank_scheduler.h"
 #include "gateway/load_meter.h"
-#include "listcast/types.h"
+#include "rtp/source_packet.h"
 
 namespace listcast::gateway {
 
@@ -26,7 +25,7 @@ class VideoScheduler {
    public:
     virtual ~Receiver() = default;
     // Both get each track's packets and gaps in order, and must not use the scheduler.
-    virtual void deliver_video(TimePoint now, const PacketView& packet, bool is_shed) = 0;
+    virtual void deliver_video(TimePoint now, const rtp::SourcePacket& packet, bool is_shed) = 0;
     virtual void deliver_gap(const Gap& gap) = 0;
   };
 
@@ -40,7 +39,7 @@ class VideoScheduler {
     // The receiver's waiting video is discarded when its turn comes.
     ~Registration();
 
-    void push_packet(TimePoint now, size_t layer, const PacketView& packet);
+    void push_packet(TimePoint now, size_t layer, const rtp::SourcePacket& packet);
     void push_gap(TimePoint now, size_t layer, const Gap& gap);
     // How many layers the receiver should accept from its senders, as of the last update_layers.
     // It is kLayerCount without a limit.
@@ -83,9 +82,8 @@ class VideoScheduler {
  private:
   struct Item {
     std::shared_ptr<Registration*> registration;
-    // Without its views.
-    std::variant<PacketView, Gap> event;
-    Bytes payload;
+    // A gap has no sender_identity.
+    std::variant<Gap, rtp::SourcePacket> event;
   };
   using Queue = RankScheduler<Item>;
 

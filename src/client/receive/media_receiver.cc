@@ -24,7 +24,7 @@ void MediaReceiver::add_peer(TimePoint now, const Peer& peer) {
   expire_early_records(now);
   std::erase_if(early_records_, [&](const EarlyRecord& record) {
     if (record.sender != peer.member.id) return false;
-    handle_media(now, record.sender, {record.header, record.payload.get_bytes()});
+    handle_media(now, record.sender, {record.header, record.payload.get_bytes()}, record.payload);
     return true;
   });
 }
@@ -35,7 +35,8 @@ void MediaReceiver::remove_peer(TimePoint now, const Peer& peer) {
   track_starts_[peer.slot].clear();
 }
 
-void MediaReceiver::handle_media(TimePoint now, MemberId sender, const wire::MediaRecord& record) {
+void MediaReceiver::handle_media(TimePoint now, MemberId sender, const wire::MediaRecord& record,
+                                 const Payload& storage) {
   Peer* peer = peers_.find_peer(sender);
   if (peer == nullptr) {
     if (early_records_.size() < kMaxRepairPacketCount) {
@@ -48,7 +49,7 @@ void MediaReceiver::handle_media(TimePoint now, MemberId sender, const wire::Med
   }
   const uint8_t track_id = to_integer(record.header.track);
   if (track_id < kFirstForwardedTrackId) {
-    handle_record(now, *peer, record);
+    handle_record(now, *peer, record, storage);
   } else if (!record.is_drop_notice()) {
     ByteReader reader(record.payload);
     Peer* origin = peers_.find_peer(reader.read<MemberId>());
@@ -67,7 +68,7 @@ void MediaReceiver::handle_signed_media(TimePoint now, Peer* origin, wire::Media
     return;
   }
   record.payload = *payload;
-  handle_record(now, *origin, record);
+  handle_record(now, *origin, record, {});
 }
 
 void MediaReceiver::handle_repair_message(const Peer& sender, const RepairMessage& message) {
@@ -183,7 +184,8 @@ void MediaReceiver::report_loss(TimePoint now, const AttachmentSet& attachments)
                        {.deadline = now + 2 * link::kMaxFeedbackInterval});
 }
 
-void MediaReceiver::handle_record(TimePoint now, Peer& sender, const wire::MediaRecord& record) {
+void MediaReceiver::handle_record(TimePoint now, Peer& sender, const wire::MediaRecord& record,
+                                  const Payload& storage) {
   const wire::MediaHeader& header = record.header;
   const std::optional<ParsedPacket> packet = parse_packet(record, member_);
   if ((!packet && !record.is_drop_notice()) || to_integer(header.track) >= kMaxTracksPerMember) {
@@ -206,7 +208,7 @@ void MediaReceiver::handle_record(TimePoint now, Peer& sender, const wire::Media
     }
     if (!packet) {
       track.add_gap({header.sequence, header.sequence + header.dropped_count}, GapReason::kLost);
-    } else if (!track.handle_packet(now, kind, *packet)) {
+    } else if (!track.handle_packet(now, kind, *packet, storage)) {
       ++statistics_.late_or_duplicate_packet_count;
     }
   });

@@ -30,7 +30,9 @@ class MediaReceiver {
   }
 
   // `sender` is authenticated by the relay or by the direct session. `record` is audio or video.
-  void handle_media(TimePoint now, MemberId sender, const wire::MediaRecord& record);
+  // With a `storage` that holds its payload, the packet is never copied.
+  void handle_media(TimePoint now, MemberId sender, const wire::MediaRecord& record,
+                    const Payload& storage = {});
   // `record` has the track and the signed payload that `origin` gave its forwarder.
   void handle_signed_media(TimePoint now, Peer* origin, wire::MediaRecord record);
   // `message` is no request.
@@ -65,7 +67,8 @@ class MediaReceiver {
     Payload payload;
   };
 
-  void handle_record(TimePoint now, Peer& sender, const wire::MediaRecord& record);
+  void handle_record(TimePoint now, Peer& sender, const wire::MediaRecord& record,
+                     const Payload& storage);
   void expire_early_records(TimePoint now);
   // Returns the tracks that have delivered a packet since the previous sample.
   TrackMask sample_flows(TimePoint now, const Peer& sender);

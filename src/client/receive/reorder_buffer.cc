@@ -29,11 +29,11 @@ void ReorderBuffer::add_gap(SequenceRange range, GapReason reason, Output& outpu
 }
 
 bool ReorderBuffer::insert_packet(TimePoint now, const PacketHeader& header, ByteView payload,
-                                  Output& output) {
+                                  Output& output, const Payload& storage) {
   if (header.sequence < next_sequence_) return false;
   if (header.sequence == next_sequence_) {
     ++next_sequence_;
-    output.deliver_packet(header, payload, {});
+    output.deliver_packet(header, payload, storage);
     if (is_waiting()) release_packets(0, output);
     return true;
   }
@@ -42,8 +42,9 @@ bool ReorderBuffer::insert_packet(TimePoint now, const PacketHeader& header, Byt
   });
   const bool is_newest = position == held_packets_.end();
   if (!is_newest && position->header.sequence == header.sequence) return false;
-  held_packets_.insert(position,
-                       {header, is_newest ? now : position->arrival_time, Payload(payload)});
+  HeldPacket held{header, is_newest ? now : position->arrival_time, payload, storage};
+  if (!storage) held.payload = (held.storage = Payload(payload)).get_bytes();
+  held_packets_.insert(position, std::move(held));
   release_packets(held_packets_.size() > kMaxRepairPacketCount ? 1 : 0, output);
   return true;
 }
@@ -87,7 +88,7 @@ void ReorderBuffer::release_packets(size_t forced_count, Output& output) {
     if (index >= forced_count && skip_declared_gaps(next_sequence_) < packet.header.sequence) break;
     report_gaps_until(packet.header.sequence, output);
     ++next_sequence_;
-    output.deliver_packet(packet.header, packet.payload.get_bytes(), packet.payload);
+    output.deliver_packet(packet.header, packet.payload, packet.storage);
   }
   held_packets_.erase(held_packets_.begin(), held_packets_.begin() + index);
   std::erase_if(declared_gaps_, [&](const auto& gap) { return gap.range.end <= next_sequence_; });

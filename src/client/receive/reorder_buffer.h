@@ -15,7 +15,7 @@ class ReorderBuffer {
   class Output {
    public:
     virtual ~Output() = default;
-    // `storage` holds `payload` if the packet has waited, and is empty otherwise.
+    // `storage` holds `payload`, unless it is empty.
     virtual void deliver_packet(const PacketHeader& header, ByteView payload,
                                 const Payload& storage) = 0;
     virtual void report_gap(SequenceRange range, GapReason reason) = 0;
@@ -24,9 +24,11 @@ class ReorderBuffer {
   // Declares that nothing should wait for the packets of `range`.
   void add_gap(SequenceRange range, GapReason reason, Output& output);
 
-  // Delivers the packet, or holds a copy until its predecessors arrive or are abandoned. Returns
-  // false for a duplicate or a packet that was already reported as a gap.
-  bool insert_packet(TimePoint now, const PacketHeader& header, ByteView payload, Output& output);
+  // Delivers the packet, or holds it until its predecessors arrive or are abandoned. Returns false
+  // for a duplicate or a packet that was already reported as a gap. Without a `storage` that holds
+  // `payload`, a held packet is copied.
+  bool insert_packet(TimePoint now, const PacketHeader& header, ByteView payload, Output& output,
+                     const Payload& storage = {});
 
   // Reports what the first held packet waits for as lost.
   void abandon_first_range(Output& output) { release_packets(1, output); }
@@ -46,7 +48,8 @@ class ReorderBuffer {
     PacketHeader header;
     // Of this packet, or of a later one that arrived before it.
     TimePoint arrival_time;
-    Payload payload;
+    ByteView payload;
+    Payload storage;
   };
 
   struct DeclaredGap {

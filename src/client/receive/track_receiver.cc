@@ -26,7 +26,8 @@ constexpr uint64_t kMinRateSampleCount = 16;
 
 }  // namespace
 
-bool TrackReceiver::handle_packet(TimePoint now, TrackKind kind, const ParsedPacket& packet) {
+bool TrackReceiver::handle_packet(TimePoint now, TrackKind kind, const ParsedPacket& packet,
+                                  const Payload& storage) {
   kind_ = kind;
   time_ = now;
   const uint64_t next_sequence = buffer_.get_next_sequence();
@@ -35,7 +36,7 @@ bool TrackReceiver::handle_packet(TimePoint now, TrackKind kind, const ParsedPac
   const bool is_first_packet = !has_started();
   const bool was_waiting = buffer_.is_waiting();
   const TimePoint due_time = was_waiting ? estimate_due_time() : now;
-  if (!buffer_.insert_packet(now, packet.header, packet.payload, *this)) return false;
+  if (!buffer_.insert_packet(now, packet.header, packet.payload, *this, storage)) return false;
   measure_frame_interval(now, packet.header);
   if (buffer_.get_next_sequence() == next_sequence) {
     // Audio is also skipped while there is no path, which is an outage and no pause.

@@ -22,8 +22,10 @@ class TrackReceiver final : private ReorderBuffer::Output {
   // The round-trip time to the sender.
   void set_round_trip_time(Duration round_trip_time) { round_trip_time_ = round_trip_time; }
 
-  // Returns false for a duplicate or a packet that was already reported as a gap.
-  bool handle_packet(TimePoint now, TrackKind kind, const ParsedPacket& packet);
+  // Returns false for a duplicate or a packet that was already reported as a gap. `storage` holds
+  // the payload, unless it is empty.
+  bool handle_packet(TimePoint now, TrackKind kind, const ParsedPacket& packet,
+                     const Payload& storage = {});
   // Declares that nothing should wait for the packets of `range`.
   void add_gap(SequenceRange range, GapReason reason) { buffer_.add_gap(range, reason, *this); }
   RepairMessage make_keyframe_request(TimePoint now);

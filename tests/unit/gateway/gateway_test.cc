@@ -105,11 +105,11 @@ nlohmann::json format_members(std::vector<MemberQuality> members) {
 
 TEST(QualityMeterTest, NamesTheWorstHopOfEachMember) {
   QualityMeter meter;
-  webrtc::ReceiveStream stream({rtp::find_codec("opus"), 111}, {},
-                               [&](ByteView payload, PacketFlags) {
-                                 meter.count_packet({.sender_id = 2, .payload = payload}, 0);
-                                 return true;
-                               });
+  webrtc::ReceiveStream stream(
+      {rtp::find_codec("opus"), 111}, {}, [&](ByteView payload, PacketFlags) {
+        meter.count_packet(rtp::SourcePacket({.sender_id = 2, .payload = payload}), 0);
+        return true;
+      });
   stream.set_uplink_loss(25);
   stream.handle_packet({}, {.payload_type = 111, .payload = as_bytes("audio")});
   meter.count_loss(3, 10);
@@ -130,7 +130,7 @@ TEST(QualityMeterTest, ReportsSilentTracksAndDisconnectedMembers) {
   const std::vector<QualityMeter::Expectation> others = {
       {2, "bob", false, {0, 1}}, {3, "cat", false, {0}}, {4, "dan", true}, {5, "eve"}};
   const auto list_qualities = [&] {
-    meter.count_packet({.sender_id = 2, .payload = packet}, 0);
+    meter.count_packet(rtp::SourcePacket({.sender_id = 2, .payload = packet}), 0);
     std::vector<std::string> qualities;
     for (const nlohmann::json& member : format_members(meter.describe_members(others, 1, {}, {}))) {
       qualities.push_back(member["quality"].get<std::string>() +
@@ -143,7 +143,7 @@ TEST(QualityMeterTest, ReportsSilentTracksAndDisconnectedMembers) {
   list_qualities();
   EXPECT_THAT(list_qualities(),
               ::testing::ElementsAre("excellent[]", "poor[1]", "lost[0]", "lost[]", "excellent[]"));
-  meter.count_packet({.sender_id = 3, .payload = packet}, 0);
+  meter.count_packet(rtp::SourcePacket({.sender_id = 3, .payload = packet}), 0);
   EXPECT_EQ(list_qualities()[2], "excellent[]");
 }
 

@@ -54,7 +54,9 @@ TEST_P(PublicationTest, OnlyAnUnmuteRequestsAKeyframe) {
 TEST_P(PublicationTest, SenderReportBehindAFrameOfASlowSourceDiscardsNothing) {
   client::Participant& sender = participants_[0];
   VideoScheduler scheduler;
-  CallMember member(sender.core, "", browser_.connection, tracks_, scheduler, *this);
+  SourcePacketCache source_packets;
+  CallMember member(sender.core, "", browser_.connection, tracks_, scheduler, source_packets,
+                    *this);
   for (int index = 0; index < 20; ++index) {
     member.send_media(now(), 0, Bytes(300), {index == 0, true});
     if (index >= 10) member.send_media(now(), 0, Bytes(28), {false, true});

@@ -26,7 +26,8 @@ struct Browser final : VideoScheduler::Receiver {
   Browser(VideoScheduler& scheduler, Duration& round_work, const Duration& cost)
       : registration(scheduler, *this), work(round_work), packet_cost(cost) {}
 
-  void deliver_video(TimePoint now, const PacketView& packet, bool is_shed) override {
+  void deliver_video(TimePoint now, const rtp::SourcePacket& source, bool is_shed) override {
+    const PacketView& packet = source.get_view();
     EXPECT_EQ(packet.sequence, delivered_sequences[packet.track_id]++);
     EXPECT_EQ(packet.payload[0], static_cast<uint8_t>(packet.sequence));
     if (is_shed) {
@@ -126,7 +127,8 @@ class VideoSchedulerTest : public ::testing::TestWithParam<int> {
       const std::array<uint8_t, 1> payload{static_cast<uint8_t>(sequence)};
       work_ += from_seconds(kReceptionShare * to_seconds(packet_cost_));
       browser.registration.push_packet(
-          now_, layer, {.track_id = layer, .sequence = sequence, .payload = payload});
+          now_, layer,
+          rtp::SourcePacket({.track_id = layer, .sequence = sequence, .payload = payload}));
     }
   }
 
