@@ -1,7 +1,5 @@
 #include "lab/load/browser_network.h"
 
-#include "lab/browser/system_websocket.h"
-
 namespace listcast::lab {
 namespace {
 
@@ -151,9 +149,8 @@ bool BrowserNetwork::advance_connection(Connection& connection) {
     if (event->kind == kMessage) {
       connection.socket->send_text(std::move(event->text));
     } else {
-      connection.socket = browser::open_system_websocket(
-          context_.http_client, context_.machine.layout.nodes[connection.gateway].get_url(),
-          wake_participant_);
+      connection.socket = context_.signaling->open_websocket(
+          context_.machine.layout.nodes[connection.gateway].get_url(), wake_participant_);
     }
   }
   while (auto event = connection.socket ? connection.socket->take_event() : std::nullopt) {

@@ -8,7 +8,6 @@
 
 #include "base/random.h"
 #include "cluster/cluster_keys.h"
-#include "http/async_client.h"
 #include "lab/layout/participant_addresses.h"
 #include "lab/load/event_recorder.h"
 #include "lab/network/counter.h"
@@ -56,8 +55,7 @@ struct ThreadContext {
   std::vector<Counter> node_loads;
   // Empty when each participant has its own socket.
   std::vector<OpenSocket> shared_sockets;
-  // For signaling. Its thread starts with the first connection.
-  http::AsyncClient http_client{{}};
+  std::unique_ptr<SignalingClient> signaling = machine.platform.create_signaling_client();
   Bytes payload_buffer;
   Counter saved_join_count;
   uint64_t directory_request_count = 0;  // Since its last sample.

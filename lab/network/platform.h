@@ -6,6 +6,7 @@
 #include <string>
 #include <thread>
 
+#include "lab/browser/network.h"
 #include "lab/network/delay_line.h"
 #include "lab/network/emulator_statistics.h"
 
@@ -45,6 +46,16 @@ class Sockets {
   virtual uint64_t read_overflow_count() const = 0;
 };
 
+// Opens the signaling connections of one thread's browsers.
+class SignalingClient {
+ public:
+  virtual ~SignalingClient() = default;
+
+  // `notify_owner` runs on any thread after each new event.
+  virtual std::unique_ptr<browser::WebSocket> open_websocket(
+      const std::string& gateway_url, std::function<void()> notify_owner) = 0;
+};
+
 enum class LoopPriority : uint8_t { kNormal, kHigh };
 
 class Platform {
@@ -55,6 +66,7 @@ class Platform {
   virtual WallTime read_wall_clock() const = 0;
   virtual void sleep_until(TimePoint time) = 0;
   virtual std::unique_ptr<Sockets> create_sockets(bool uses_gro) = 0;
+  virtual std::unique_ptr<SignalingClient> create_signaling_client() = 0;
   // Calls `run_tick` soon, and again at each time that it returns, until that is kNever. The result
   // is not joinable if the loop has no thread of its own.
   virtual std::jthread start_loop(const std::string& name, LoopPriority priority,

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include "io/clock.h"
+#include "lab/browser/system_websocket.h"
 #include "lab/network/socket_group.h"
 
 namespace listcast::lab {
@@ -13,6 +14,18 @@ namespace {
 
 // Lets a thread preempt unrelated processes. The kernel grants it only with CAP_SYS_NICE.
 constexpr int kHighPriorityNiceValue = -10;
+
+class SystemSignalingClient final : public SignalingClient {
+ public:
+  std::unique_ptr<browser::WebSocket> open_websocket(const std::string& gateway_url,
+                                                     std::function<void()> notify_owner) override {
+    return browser::open_system_websocket(client_, gateway_url, std::move(notify_owner));
+  }
+
+ private:
+  // Its thread starts with the first connection.
+  http::AsyncClient client_{{}};
+};
 
 }  // namespace
 
@@ -26,6 +39,10 @@ WallTime SystemPlatform::read_wall_clock() const {
 
 std::unique_ptr<Sockets> SystemPlatform::create_sockets(bool uses_gro) {
   return std::make_unique<SocketGroup>(uses_gro);
+}
+
+std::unique_ptr<SignalingClient> SystemPlatform::create_signaling_client() {
+  return std::make_unique<SystemSignalingClient>();
 }
 
 std::jthread SystemPlatform::start_loop(const std::string& name, LoopPriority priority,

@@ -11,6 +11,7 @@ class SystemPlatform final : public Platform {
   WallTime read_wall_clock() const override;
   void sleep_until(TimePoint time) override { std::this_thread::sleep_until(time); }
   std::unique_ptr<Sockets> create_sockets(bool uses_gro) override;
+  std::unique_ptr<SignalingClient> create_signaling_client() override;
   std::jthread start_loop(const std::string& name, LoopPriority priority,
                           std::function<TimePoint()> run_tick) override;
 };

@@ -93,11 +93,7 @@ std::optional<std::string> LocalCluster::fetch_call_history(const std::string& c
 
 std::optional<std::vector<telemetry::PublishedVerdict>> LocalCluster::fetch_verdicts() const {
   try {
-    nlohmann::json response = create_admin_client(layout_.monitor_address).get_json("/v1/verdicts");
-    for (nlohmann::json& verdict : response.at("verdicts")) {
-      verdict["hop"] = convert_gateway_hop(verdict.at("hop"));
-    }
-    return telemetry::parse_verdicts(response);
+    return convert_verdicts(create_admin_client(layout_.monitor_address).get_json("/v1/verdicts"));
   } catch (const admin::HttpError&) {
     return {};
   }

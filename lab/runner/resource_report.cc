@@ -6,12 +6,13 @@
 
 namespace listcast::lab {
 
-history::Validity report_validity(const std::string& component,
+history::Validity report_validity(std::FILE* file, const std::string& component,
                                   const std::vector<EmulatorThread*>& threads, double duration_s) {
   EmulatorStatistics total;
   for (const EmulatorThread* thread : threads) total.add_statistics(thread->get_statistics());
   const double lateness_p99_ms = to_milliseconds(total.get_lateness(0.99));
   fmt::print(
+      file,
       "{}: {} threads, {:.2f} cores, {:.0f} datagrams/s, {} dropped, lateness p50 {:.2f} ms, "
       "p99 {:.2f} ms, p99.9 {:.2f} ms\n",
       component, threads.size(), to_seconds(total.cpu_time) / duration_s,
@@ -31,7 +32,7 @@ NodeUsage::NodeUsage(const ClusterLayout& layout, const Cluster& cluster) {
   add_process("monitor", cluster.find_monitor());
 }
 
-void NodeUsage::print_usage(double elapsed_s) const {
+void NodeUsage::print_usage(std::FILE* file, double elapsed_s) const {
   for (const auto& [role, processes] : processes_) {
     size_t running_count = 0;
     double core_count = 0;
@@ -48,10 +49,10 @@ void NodeUsage::print_usage(double elapsed_s) const {
       max_resident_bytes = std::max(max_resident_bytes, process->read_resident_bytes().value_or(0));
     }
     if (running_count == 0) continue;
-    fmt::print("{}: {} running, {:.2f} cores, at most {:.2f} cores and {} MiB each\n", role,
+    fmt::print(file, "{}: {} running, {:.2f} cores, at most {:.2f} cores and {} MiB each\n", role,
                running_count, core_count, max_core_count, max_resident_bytes >> 20);
   }
-  fmt::print("lab: {} MiB\n", io::read_resident_bytes(getpid()) >> 20);
+  fmt::print(file, "lab: {} MiB\n", io::read_resident_bytes(getpid()) >> 20);
 }
 
 }  // namespace listcast::lab

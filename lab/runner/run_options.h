@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdio>
 #include <filesystem>
 #include <optional>
 
@@ -24,6 +25,8 @@ struct RunOptions {
   // Scenarios are defined on the defaults. Other values are for comparisons.
   cluster::RelayConfig relay;
   bool duplicates_audio = false;
+  // Gets the progress of the run and its use of resources.
+  std::FILE* progress_file = stdout;
 };
 
 }  // namespace listcast::lab

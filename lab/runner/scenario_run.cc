@@ -178,10 +178,10 @@ void ScenarioRun::execute_run() {
 
   for (EmulatorThread* thread : proxy_.list_threads()) thread->stop_thread();
   const std::string prefix = options_.machines.is_distributed() ? get_machine_name() + ' ' : "";
-  events_.record_event(
-      report_validity(prefix + "load generator", generator_.list_threads(), validity_end_s_));
-  events_.record_event(
-      report_validity(prefix + "node proxy", proxy_.list_threads(), validity_end_s_));
+  events_.record_event(report_validity(options_.progress_file, prefix + "load generator",
+                                       generator_.list_threads(), validity_end_s_));
+  events_.record_event(report_validity(options_.progress_file, prefix + "node proxy",
+                                       proxy_.list_threads(), validity_end_s_));
   events_.flush_events();
   shared_events_.flush_events();
 }
@@ -228,7 +228,7 @@ void ScenarioRun::wait_for_nodes() {
     }
     wait_until(platform_.read_clock() + kSetupPollInterval);
   }
-  fmt::print("{} nodes ready in {:.1f} s\n", layout_.nodes.size(),
+  fmt::print(options_.progress_file, "{} nodes ready in {:.1f} s\n", layout_.nodes.size(),
              to_seconds(platform_.read_clock() - start_time));
 }
 
@@ -258,7 +258,7 @@ void ScenarioRun::establish_calls() {
           fmt::format("only {} of {} initial joins were saved", saved_count, participants.size()));
     }
   }
-  fmt::print("{} participants joined in {:.1f} s\n", participants.size(),
+  fmt::print(options_.progress_file, "{} participants joined in {:.1f} s\n", participants.size(),
              to_seconds(platform_.read_clock() - start_time));
 }
 
@@ -292,7 +292,7 @@ void ScenarioRun::schedule_steps() {
   });
   timeline_.add_step(scenario_.duration_s, [this] {
     generator_.stop_media();
-    if (usage_) usage_->print_usage(scenario_.duration_s);
+    if (usage_) usage_->print_usage(options_.progress_file, scenario_.duration_s);
   });
 
   for (size_t index = 0; index < scenario_.faults.size(); ++index) {
@@ -336,9 +336,10 @@ void ScenarioRun::apply_fault(size_t fault_index) {
   history::AppliedFault record = faults_.apply_fault(fault_index);
   const Fault& fault = scenario_.faults[fault_index];
   const std::vector<std::string>& nodes = record.target.nodes;
-  fmt::print("{} s: {}, {} nodes{}, {} participants, {} links\n", fault.at_s,
-             get_name(fault.action), nodes.size(), nodes.size() == 1 ? " (" + nodes[0] + ")" : "",
-             record.target.participants.size(), record.hops.size());
+  fmt::print(options_.progress_file, "{} s: {}, {} nodes{}, {} participants, {} links\n",
+             fault.at_s, get_name(fault.action), nodes.size(),
+             nodes.size() == 1 ? " (" + nodes[0] + ")" : "", record.target.participants.size(),
+             record.hops.size());
   shared_events_.record_event(std::move(record));
 }
 

@@ -58,8 +58,7 @@ void FaultyNetwork::send_datagram(size_t host, uint16_t port, const SocketAddres
                                   ByteView bytes) {
   const size_t to = get_host(destination);
   if (to >= hosts_.size()) return world_.add_failure("datagram to " + destination.to_string());
-  traffic_hash_ = traffic_hash_ * 31 + std::hash<std::string_view>()(as_text(bytes)) +
-                  world_.get_time().count() + to;
+  traffic_hash_ = hash_datagram(traffic_hash_, world_.get_time(), to, bytes);
   if (bytes.size() + (plan_.uses_ipv6 ? 48 : 28) > plan_.mtu_bytes) return;
   const emulation::Packet packet{get_address(host, port), destination, bytes};
   if (plan_.profile >= Profile::kFallback) {

@@ -11,6 +11,7 @@
 
 #include "lab/check/measurement.h"
 #include "lab/history/parallel.h"
+#include "tests/sim/scenario/gateway_scenario.h"
 #include "tests/sim/scenario/scenario_simulation.h"
 #include "tests/sim/simulation.h"
 
@@ -22,6 +23,9 @@ struct Options {
   size_t seed_count = 1;
   size_t job_count = std::max(1U, std::thread::hardware_concurrency());
   std::optional<Profile> profile;
+  bool has_gateways = false;
+  // With has_gateways.
+  std::filesystem::path output_directory;
   bool checks_replay = false;
   std::string expected_failure;
   std::optional<double> reported_gap_ms;
@@ -41,11 +45,20 @@ SimulationResult run_seed(const Options& options, uint64_t seed) {
   *fmt::format_to(crash_message.data(), "seed {} crashed\n", seed) = '\0';
   SimulationOptions simulation = options.first;
   simulation.seed = seed;
-  SimulationResult result = run_simulation(simulation);
-  if (options.checks_replay && run_simulation(simulation).traffic_hash != result.traffic_hash) {
+  const auto run_once = [&] {
+    return options.has_gateways ? simulate_gateway_seed(seed, options.output_directory)
+                                : run_simulation(simulation);
+  };
+  SimulationResult result = run_once();
+  if (options.checks_replay && run_once().traffic_hash != result.traffic_hash) {
     result.failures.emplace_back("replay: a second run of the seed sent different datagrams");
   }
   return result;
+}
+
+Profile draw_profile(const Options& options, uint64_t seed) {
+  World world(seed, /*is_traced=*/false);
+  return options.has_gateways ? draw_gateway_scenario(seed).profile : draw_plan(world).profile;
 }
 
 struct CheckCounts {
@@ -80,8 +93,7 @@ int run_batch(const Options& options) {
   history::run_in_parallel(options.job_count, options.seed_count, [&](size_t index) {
     if (has_expected_failure) return;
     const uint64_t seed = options.first.seed + index;
-    if (World world(seed, false); options.profile && draw_plan(world).profile != options.profile)
-      return;
+    if (options.profile && draw_profile(options, seed) != options.profile) return;
     const SimulationResult result = run_seed(options, seed);
     const std::lock_guard lock(mutex);
     ++run_count;
@@ -128,7 +140,10 @@ int run_batch(const Options& options) {
   fmt::print("{} of {} seeds from {} failed, with {} faults and {} requests\n", failure_count,
              run_count, options.first.seed, fault_count, request_count);
   if (!options.expected_failure.empty()) return has_expected_failure ? 0 : 1;
-  if (failure_count > 0) fmt::print("replay one with: listcast-sim --seed N --trace\n");
+  if (failure_count > 0) {
+    fmt::print("replay one with: listcast-sim --seed N {}\n",
+               options.has_gateways ? "--gateways --output DIRECTORY" : "--trace");
+  }
   return report_unexercised_checks(check_counts) + failure_count > 0 ? 1 : 0;
 }
 
@@ -139,12 +154,14 @@ int main(int argc, char** argv) {
   using listcast::sim::DiskDefect;
   using listcast::sim::Profile;
   listcast::sim::Options options;
-  CLI::App app("Runs the relay, directory and client cores under simulated faults.");
+  CLI::App app("Runs the relay, gateway, directory and client cores under simulated faults.");
   app.add_option("--seed", options.first.seed, "The first seed")->capture_default_str();
   auto* count = app.add_option("--count", options.seed_count, "The number of consecutive seeds");
   app.add_option("--jobs", options.job_count, "The number of threads")->check(CLI::PositiveNumber);
+  auto* gateways = app.add_flag("--gateways", options.has_gateways,
+                                "Draw seeds with gateways and WebRTC participants");
   app.add_flag("--trace", options.first.is_traced, "Print every fault, request, roster and gap")
-      ->excludes(count);
+      ->excludes(count, gateways);
   app.add_flag("--check-replay", options.checks_replay,
                "Run each seed twice and compare all datagrams");
   std::map<std::string, Profile> profiles;
@@ -157,17 +174,23 @@ int main(int argc, char** argv) {
       {"early_completion", DiskDefect::kEarlyCompletion},
       {"always_current", DiskDefect::kAlwaysCurrent}};
   app.add_option("--disk-defect", options.first.disk_defect, "Use faulty disks, to test the checks")
-      ->transform(CLI::CheckedTransformer(defects));
+      ->transform(CLI::CheckedTransformer(defects))
+      ->excludes(gateways);
   app.add_option("--report-gap", options.reported_gap_ms,
                  "Also print each seed whose worst gap exceeds this many milliseconds");
   app.add_option("--expect-failure", options.expected_failure,
                  "Succeed, and stop, only once a failure starts with this text");
+  auto* output =
+      app.add_option(
+             "--output", options.output_directory,
+             "With --scenario or --gateways: keep the scenario and its history in this directory")
+          ->excludes(count);
   listcast::sim::ScenarioOptions scenario;
   app.option_defaults()->group("Scenario files");
   auto* file = app.add_option("--scenario", scenario.scenario_file,
                               "Run this scenario of listcast-lab on simulated time")
                    ->check(CLI::ExistingFile)
-                   ->excludes(count);
+                   ->excludes(count, gateways);
   app.add_option("--group", scenario.groups, "Run only these call groups")->needs(file);
   app.add_option("--call-count", scenario.call_count, "Replace the count of each group")
       ->needs(file);
@@ -176,10 +199,11 @@ int main(int argc, char** argv) {
       ->needs(file);
   app.add_flag("--two-path-audio", scenario.duplicates_audio, "Always send audio on two paths")
       ->needs(file);
-  app.add_option("--output", scenario.output_directory, "Keep the history in this directory")
-      ->needs(file);
   CLI11_PARSE(app, argc, argv);
+  if (!output->empty() && file->empty() && gateways->empty())
+    return app.exit(CLI::RequiresError("--output", "--scenario or --gateways"));
   if (!file->empty()) {
+    scenario.output_directory = options.output_directory;
     if (app.count("--seed") > 0) scenario.seed = options.first.seed;
     try {
       return listcast::sim::simulate_scenario(scenario);

@@ -2,10 +2,16 @@
 
 #include "base/bytes.h"
 #include "base/socket_address.h"
+#include "base/time.h"
 
 namespace listcast::sim {
 
 class Process;
+
+// Extends `hash`, which covers all earlier datagrams.
+inline uint64_t hash_datagram(uint64_t hash, Duration time, uint64_t destination, ByteView bytes) {
+  return hash * 31 + std::hash<std::string_view>()(as_text(bytes)) + time.count() + destination;
+}
 
 // Carries the datagrams of simulated processes. Each host runs one process.
 class Network {

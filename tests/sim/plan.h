@@ -19,10 +19,12 @@ enum class Profile : uint8_t {
   kRelayPairs,       // Two relay faults less than a second apart.
   kFallback,         // All relays are unreachable, and the uplinks cannot carry every copy: C5.
   kDisturbance,      // One stall or shared bottleneck, and nothing else: Q5.
+  kGatewayFaults,    // With gateways only: one gateway fault at a time: P5.
+  kLinkLoss,         // With gateways only: one lossy home link or gateway link: P6.
 };
 inline constexpr std::string_view kProfileNames[] = {
-    "mixed_faults", "relay_faults", "site_faults", "directory_faults",
-    "relay_pairs",  "fallback",     "disturbance"};
+    "mixed_faults", "relay_faults", "site_faults",    "directory_faults", "relay_pairs",
+    "fallback",     "disturbance",  "gateway_faults", "link_loss"};
 
 std::string_view get_name(Profile profile);
 

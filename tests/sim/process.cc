@@ -109,7 +109,8 @@ void Process::run_timer(SimTime time) {
 }
 
 void Process::send_datagram(uint16_t port, const SocketAddress& destination, ByteView bytes) {
-  network_.send_datagram(host_, port, destination, bytes);
+  // The destructors of a killed process do not run.
+  if (state_ != State::kDead) network_.send_datagram(host_, port, destination, bytes);
 }
 
 void Process::Socket::send_datagram_batch(const SocketAddress& destination, ByteView batch,

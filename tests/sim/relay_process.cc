@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
-#include "telemetry/api_format.h"
+#include "tests/sim/published_verdicts.h"
 
 namespace listcast::sim {
 namespace {
@@ -195,12 +195,8 @@ void RelayProcess::send_datagram(uint16_t port, const SocketAddress& destination
 }
 
 std::vector<telemetry::PublishedVerdict> RelayProcess::list_verdicts() const {
-  const telemetry::ApiFormat format(*config_.topology, read_clock(), read_wall_clock());
-  auto verdicts = nlohmann::json::array();
-  for (const telemetry::Verdict& verdict : get_telemetry().list_verdicts(read_clock())) {
-    verdicts.push_back(format.format_event(verdict));
-  }
-  return telemetry::parse_verdicts({{"verdicts", std::move(verdicts)}});
+  return publish_verdicts({*config_.topology, read_clock(), read_wall_clock()},
+                          get_telemetry().list_verdicts(read_clock()));
 }
 
 void RelayProcess::start_drain(std::function<void()> handle_exit) {

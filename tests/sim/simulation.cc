@@ -1,6 +1,5 @@
 #include "tests/sim/simulation.h"
 
-#include "lab/check/checker.h"
 #include "tests/sim/blame_check.h"
 #include "tests/sim/fault_schedule.h"
 #include "tests/sim/traffic_checks.h"
@@ -183,21 +182,25 @@ void check_promises(Cluster& cluster, const Plan& plan, SimulationResult& result
     check_fallback_traffic(cluster, plan);
     check_disturbance_traffic(cluster, plan);
   }
-  for (const auto& check :
-       lab::check::check_history(plan.scenario, world.get_history(), 1).checks) {
-    if (check.metric == kDeliveryGapMaxMs && check.value > result.max_gap_ms) {
-      result.max_gap_ms = check.value.value_or(0);
-      result.max_gap_evidence = check.evidence;
-    }
-    result.exercised_checks[fmt::format("{} {}", check.promise, get_name(check.metric))] |=
-        check.status == lab::check::Status::kPass || check.status == lab::check::Status::kFail;
-    if (check.status != lab::check::Status::kFail) continue;
-    world.add_failure(fmt::format("{} {}: {:g}; {}", check.promise, get_name(check.metric),
-                                  check.value.value_or(0), check.evidence));
-  }
+  result.add_checks(lab::check::check_history(plan.scenario, world.get_history(), 1).checks);
 }
 
 }  // namespace
+
+void SimulationResult::add_checks(const std::vector<lab::check::CheckResult>& checks) {
+  using lab::check::Status;
+  for (const lab::check::CheckResult& check : checks) {
+    if (check.metric == kDeliveryGapMaxMs && check.value > max_gap_ms) {
+      max_gap_ms = check.value.value_or(0);
+      max_gap_evidence = check.evidence;
+    }
+    const std::string name = fmt::format("{} {}", check.promise, get_name(check.metric));
+    exercised_checks[name] |= check.status == Status::kPass || check.status == Status::kFail;
+    if (check.status == Status::kFail)
+      failures.push_back(
+          fmt::format("{}: {:g}; {}", name, check.value.value_or(0), check.evidence));
+  }
+}
 
 SimulationResult run_simulation(const SimulationOptions& options) {
   World world(options.seed, options.is_traced);
@@ -240,7 +243,7 @@ SimulationResult run_simulation(const SimulationOptions& options) {
   } catch (const std::exception& error) {
     world.add_failure(fmt::format("exception: {}", error.what()));
   }
-  result.failures = world.get_failures();
+  std::ranges::copy(world.get_failures(), std::back_inserter(result.failures));
   result.fault_count = std::ranges::count_if(plan.scenario.faults, [](const lab::Fault& fault) {
     return fault.action == lab::FaultAction::kKill || fault.action == lab::FaultAction::kPause ||
            fault.action == lab::FaultAction::kPartition;

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "lab/check/checker.h"
 #include "tests/sim/disk.h"
 #include "tests/sim/plan.h"
 
@@ -23,6 +24,8 @@ struct SimulationOptions {
 };
 
 struct SimulationResult {
+  void add_checks(const std::vector<lab::check::CheckResult>& checks);
+
   Profile profile = Profile::kMixedFaults;
   std::vector<std::string> failures;  // Each starts with the promise that it breaks.
   uint64_t traffic_hash = 0;          // Equal for equal options.

@@ -1,4 +1,4 @@
-listcast_add_library(sim_scenario listcast_sim listcast_lab_runner)
+listcast_add_library(sim_scenario listcast_sim listcast_gateway listcast_lab_runner)
 
 # Runs scenarios/<path>.json on simulated time, so the result does not depend on the machine's load.
 # The independent checker reads its history too, apart from the checks that EXCLUDE names.

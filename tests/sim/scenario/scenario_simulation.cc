@@ -1,8 +1,14 @@
 #include "tests/sim/scenario/scenario_simulation.h"
 
+#include <fstream>
+
 #include "io/temporary_directory.h"
+#include "lab/runner/output_directory.h"
 #include "lab/runner/run_command.h"
+#include "lab/runner/scenario_run.h"
+#include "tests/sim/scenario/gateway_scenario.h"
 #include "tests/sim/scenario/simulated_cluster.h"
+#include "tests/sim/scenario/simulated_dtls.h"
 
 namespace listcast::sim {
 namespace {
@@ -20,7 +26,7 @@ class SimulatedBackend final : public lab::Backend {
     }
   }
 
-  lab::Platform& get_platform() override { return platform_; }
+  SimulatedPlatform& get_platform() override { return platform_; }
   Random& get_random() override { return world_.get_random(); }
   uint32_t get_loopback_block() const override { return kLoopbackBlock; }
 
@@ -52,6 +58,7 @@ class SimulatedBackend final : public lab::Backend {
 
  private:
   World world_;
+  ScopedDtlsWorld dtls_world_{world_};
   SimulatedPlatform platform_{world_};
   std::vector<double> relay_core_counts_;
   size_t node_count_ = 0;
@@ -85,11 +92,6 @@ void add_verdict_expectations(lab::Scenario& scenario) {
 int simulate_scenario(const ScenarioOptions& options) {
   lab::Scenario scenario = lab::load_scenario(options.scenario_file);
   scenario.seed = options.seed.value_or(scenario.seed);
-  if (std::ranges::any_of(scenario.sites,
-                          [](const lab::Site& site) { return site.gateway_count > 0; })) {
-    throw std::invalid_argument(
-        "the simulator has no gateways; run this scenario with listcast-lab");
-  }
   select_calls(options, scenario);
   if (std::erase_if(scenario.expect, lab::needs_call_histories) > 0) {
     fmt::print("The checks of call histories are left out: they need a real monitor.\n");
@@ -101,6 +103,43 @@ int simulate_scenario(const ScenarioOptions& options) {
   run_options.duplicates_audio = options.duplicates_audio;
   SimulatedBackend backend(scenario, options.relay_speed);
   return lab::run_and_check_scenario(scenario, options.scenario_file, run_options, backend);
+}
+
+SimulationResult simulate_gateway_seed(uint64_t seed,
+                                       const std::filesystem::path& output_directory) {
+  const GatewayScenario drawn = draw_gateway_scenario(seed);
+  SimulationResult result{drawn.profile};
+  try {
+    const lab::Scenario scenario = lab::parse_scenario(drawn.json_text);
+    const io::TemporaryDirectory temporary_directory;
+    const std::filesystem::path scenario_file = temporary_directory.get_path() / "scenario.json";
+    std::ofstream(scenario_file) << drawn.json_text;
+    lab::RunOptions options{output_directory.empty() ? temporary_directory.get_path()
+                                                     : output_directory};
+    lab::prepare_output_directory(options.output_directory, scenario_file);
+    const std::shared_ptr<std::FILE> progress_file(
+        std::fopen((options.output_directory / "logs" / "progress.txt").c_str(), "w"), std::fclose);
+    options.progress_file = progress_file.get();
+    SimulatedBackend backend(scenario, /*relay_speed=*/1);
+    io::SignalReader signals({});
+    lab::run_scenario(scenario, options, backend, signals);
+    const auto record = history::History::read_directory(options.output_directory / "history", 1);
+    const lab::check::Report report = lab::check::check_history(scenario, record, 1);
+    result.add_checks(report.checks);
+    for (const std::string& reason : report.invalidity_reasons) {
+      // Overlapping faults can leave a fault without a target.
+      if (reason.find(" did not run: ") == std::string::npos) result.failures.push_back(reason);
+    }
+    result.traffic_hash = backend.get_platform().get_traffic_hash();
+    result.fault_count = std::ranges::count_if(
+        record.get_events<history::AppliedFault>(), [&](const history::AppliedFault& applied) {
+          return scenario.faults[applied.fault].action != lab::FaultAction::kHeal;
+        });
+    result.request_count = record.get_events<history::Request>().size();
+  } catch (const std::exception& error) {
+    result.failures.push_back(fmt::format("exception: {}", error.what()));
+  }
+  return result;
 }
 
 }  // namespace listcast::sim

@@ -7,6 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "tests/sim/simulation.h"
+
 namespace listcast::sim {
 
 struct ScenarioOptions {
@@ -25,5 +27,10 @@ struct ScenarioOptions {
 
 // Prints what `listcast-lab run` prints, and returns its exit code. Throws on bad input.
 int simulate_scenario(const ScenarioOptions& options);
+
+// Runs and checks the scenario of draw_gateway_scenario. `output_directory`, unless empty, gets the
+// scenario file and the history.
+SimulationResult simulate_gateway_seed(uint64_t seed,
+                                       const std::filesystem::path& output_directory);
 
 }  // namespace listcast::sim

@@ -1,5 +1,7 @@
 #include "tests/sim/scenario/simulated_cluster.h"
 
+#include "cluster/key_roles.h"
+#include "lab/nodes/cluster_generation.h"
 #include "membership/placement.h"
 #include "tests/sim/cluster.h"
 
@@ -42,6 +44,19 @@ SimulatedCluster::SimulatedCluster(World& world, SimulatedPlatform& platform,
     start_node(replicas_, node, directory::ReplicaOptions{config_, cluster.keys, node.name},
                DiskDefect::kNone);
   }
+  for (const cluster::GatewayNode& node : config_->gateways) {
+    const SocketAddress& address = node.media_address.advertised;
+    const lab::EndpointIndex index = layout.node_by_client_address.at(address);
+    const auto config = std::make_shared<gateway::GatewayConfig>(gateway::GatewayConfig{
+        std::make_shared<const topology::Topology>(
+            lab::create_gateway_view(cluster.config, layout, index)),
+        cluster::select_keys(cluster.keys, cluster::KeyRole::kGateway), node});
+    auto& gateway = gateways_.emplace_back(world, platform, config, layout.nodes[index].site);
+    platform.set_host_address(gateway.process, address.get_ipv4());
+    platform.add_websocket_server(layout.nodes[index].get_url(), gateway.process);
+    gateway.start_process();
+    nodes_[index] = &gateway;
+  }
 }
 
 std::optional<std::string> SimulatedCluster::find_unready_node() {
@@ -53,8 +68,9 @@ std::optional<std::string> SimulatedCluster::find_unready_node() {
 
 std::vector<uint64_t> SimulatedCluster::read_server_drop_counts() const {
   std::vector<uint64_t> counts;
-  counts.reserve(relays_.size());
+  counts.reserve(relays_.size() + gateways_.size());
   for (const SimulatedRelay& relay : relays_) counts.push_back(relay.process.get_overflow_count());
+  counts.resize(relays_.size() + gateways_.size());
   return counts;
 }
 
@@ -64,10 +80,12 @@ std::optional<uint64_t> SimulatedCluster::fetch_discard_count(lab::EndpointIndex
 
 std::optional<std::vector<telemetry::PublishedVerdict>> SimulatedCluster::fetch_verdicts() const {
   std::vector<telemetry::PublishedVerdict> verdicts;
-  for (const SimulatedRelay& relay : relays_) {
-    if (!relay.process.is_running()) continue;
-    std::ranges::move(relay.process.list_verdicts(), std::back_inserter(verdicts));
-  }
+  const auto add_verdicts = [&](const auto& node) {
+    if (node.process.is_running())
+      std::ranges::move(node.process.list_verdicts(), std::back_inserter(verdicts));
+  };
+  std::ranges::for_each(relays_, add_verdicts);
+  std::ranges::for_each(gateways_, add_verdicts);
   return verdicts;
 }
 

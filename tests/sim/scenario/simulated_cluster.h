@@ -1,12 +1,13 @@
 #pragma once
 
 #include "cluster/generate.h"
+#include "tests/sim/scenario/gateway_process.h"
 #include "tests/sim/scenario/simulated_nodes.h"
 #include "tests/sim/scenario/simulated_platform.h"
 
 namespace listcast::sim {
 
-// The relays and directory nodes of a scenario. There is no monitor: verdicts come from the relays.
+// The nodes of a scenario. There is no monitor: verdicts come from the relays and gateways.
 class SimulatedCluster final : public lab::Cluster {
  public:
   // `relay_core_counts` has the CPU capacity of each relay, by site.
@@ -29,6 +30,7 @@ class SimulatedCluster final : public lab::Cluster {
   std::shared_ptr<const cluster::ClusterConfig> config_;
   // In the order of the cluster file.
   std::deque<SimulatedRelay> relays_;
+  std::deque<SimulatedNode<GatewayProcess>> gateways_;
   std::deque<SimulatedReplica> replicas_;
   // In the order of the layout.
   std::vector<lab::Node*> nodes_;

@@ -7,7 +7,7 @@ class SimulatedPlatform::SocketSet final : public lab::Sockets {
   explicit SocketSet(SimulatedPlatform& platform) : platform_(platform) {}
 
   lab::OpenSocket open_socket(const SocketAddress& address, uint32_t tag) override {
-    const uint16_t port = address.port != 0 ? address.port : platform_.next_ephemeral_port_++;
+    const uint16_t port = address.port != 0 ? address.port : platform_.allocate_port();
     platform_.bindings_[{address.get_ipv4(), port}] = {this, tag};
     return {.port = port};
   }
@@ -47,12 +47,30 @@ class SimulatedPlatform::SocketSet final : public lab::Sockets {
   Bytes buffer_;
 };
 
+class SimulatedPlatform::SignalingClient final : public lab::SignalingClient {
+ public:
+  explicit SignalingClient(SimulatedPlatform& platform) : platform_(platform) {}
+
+  std::unique_ptr<browser::WebSocket> open_websocket(const std::string& gateway_url,
+                                                     std::function<void()> notify_owner) override {
+    return open_simulated_websocket(*platform_.websocket_servers_.at(gateway_url),
+                                    std::move(notify_owner));
+  }
+
+ private:
+  SimulatedPlatform& platform_;
+};
+
 void SimulatedPlatform::sleep_until(TimePoint time) {
   world_.run_until(std::max(time, read_clock()) - kClockOrigin);
 }
 
 std::unique_ptr<lab::Sockets> SimulatedPlatform::create_sockets(bool /*uses_gro*/) {
   return std::make_unique<SocketSet>(*this);
+}
+
+std::unique_ptr<lab::SignalingClient> SimulatedPlatform::create_signaling_client() {
+  return std::make_unique<SignalingClient>(*this);
 }
 
 std::jthread SimulatedPlatform::start_loop(const std::string& /*name*/,
@@ -86,6 +104,7 @@ void SimulatedPlatform::send_datagram(size_t host, uint16_t port, const SocketAd
 
 void SimulatedPlatform::route_datagram(const SocketAddress& source,
                                        const SocketAddress& destination, ByteView bytes) {
+  traffic_hash_ = hash_datagram(traffic_hash_, world_.get_time(), destination.get_ipv4(), bytes);
   for (const uint32_t ipv4 : {0U, destination.get_ipv4()}) {
     const auto binding = bindings_.find({ipv4, destination.port});
     if (binding == bindings_.end()) continue;

@@ -4,6 +4,7 @@
 
 #include "lab/network/platform.h"
 #include "tests/sim/process.h"
+#include "tests/sim/scenario/simulated_websocket.h"
 
 namespace listcast::sim {
 
@@ -17,6 +18,7 @@ class SimulatedPlatform final : public lab::Platform, public Network {
   WallTime read_wall_clock() const override { return kWallClockOrigin + world_.get_time(); }
   void sleep_until(TimePoint time) override;
   std::unique_ptr<lab::Sockets> create_sockets(bool uses_gro) override;
+  std::unique_ptr<lab::SignalingClient> create_signaling_client() override;
   std::jthread start_loop(const std::string& name, lab::LoopPriority priority,
                           std::function<TimePoint()> run_tick) override;
 
@@ -24,9 +26,17 @@ class SimulatedPlatform final : public lab::Platform, public Network {
   void set_host_address(Process& process, uint32_t ipv4);
   void send_datagram(size_t host, uint16_t port, const SocketAddress& destination,
                      ByteView bytes) override;
+  uint16_t allocate_port() { return next_ephemeral_port_++; }
+  void add_websocket_server(const std::string& url, WebSocketServer& server) {
+    websocket_servers_[url] = &server;
+  }
+
+  // Depends on the time, destination and content of every datagram so far.
+  uint64_t get_traffic_hash() const { return traffic_hash_; }
 
  private:
   class SocketSet;
+  class SignalingClient;
   struct Binding {
     SocketSet* sockets;
     uint32_t tag;
@@ -45,6 +55,8 @@ class SimulatedPlatform final : public lab::Platform, public Network {
   absl::flat_hash_map<uint32_t, Process*> processes_;
   std::vector<uint32_t> host_addresses_;
   uint16_t next_ephemeral_port_ = 32768;
+  std::map<std::string, WebSocketServer*> websocket_servers_;
+  uint64_t traffic_hash_ = 0;
 };
 
 }  // namespace listcast::sim
