@@ -156,6 +156,10 @@ class LISTCAST_EXPORT Client {
   SendResult send(std::uint8_t track_id, std::span<const std::uint8_t> payload,
                   PacketFlags flags = {});
 
+  // Sends a data message of up to kMaxDataBytes, which needs no track. Returns kQueueFull while
+  // 1 MiB of reliable messages await Listener::on_data_result.
+  DataSendResult send_data(std::span<const std::uint8_t> payload, const DataOptions& options = {});
+
   // Receiving. Every track of every sender that the source filter admits is delivered by default.
 
   // The client does this by itself after a gap. Call it when a decoder fails for another reason.

@@ -18,6 +18,7 @@ extern "C" {
 #endif
 
 #define LISTCAST_MAX_PAYLOAD_BYTES 2048
+#define LISTCAST_MAX_DATA_BYTES 16384
 #define LISTCAST_UNLIMITED_BIT_RATE UINT64_MAX
 #define LISTCAST_UNKNOWN_PACKET_COUNT 0
 
@@ -36,6 +37,7 @@ enum {
   LISTCAST_CALL_FULL = 10,
   LISTCAST_DIRECTORY_UNAVAILABLE = 11,
   LISTCAST_SUPERSEDED = 12,
+  LISTCAST_QUEUE_FULL = 13,
   // The request is neither saved nor refused yet, and may still take effect.
   LISTCAST_TIMEOUT = 256,
   // The function is not allowed in a callback, with the context's threading mode, or after fork.
@@ -177,6 +179,30 @@ typedef struct ListcastTransport {
   uint32_t mode;  // LISTCAST_MODE_*
 } ListcastTransport;
 
+typedef struct ListcastDataOptions {
+  size_t struct_size;
+  const char* topic;              // Optional
+  const char* const* recipients;  // Identities. If there are none, all other members.
+  size_t recipient_count;
+  bool is_lossy;
+} ListcastDataOptions;
+
+typedef struct ListcastDataMessage {
+  const uint8_t* payload;
+  size_t payload_size;
+  const char* topic;
+  const char* sender_identity;
+  uint64_t message_id;
+  uint32_t sender_id;
+  bool is_reliable;
+} ListcastDataMessage;
+
+typedef struct ListcastDataResult {
+  uint64_t message_id;
+  const char* const* unconfirmed_recipients;
+  size_t unconfirmed_recipient_count;
+} ListcastDataResult;
+
 // An estimate of 0 means that no limit has been observed, and a relay of 0 means none.
 typedef struct ListcastStatistics {
   size_t struct_size;
@@ -220,6 +246,8 @@ typedef struct ListcastCallbacks {
   void (*on_transport_changed)(void* user_data, const ListcastTransport* transport);
   // `kind` is a LISTCAST_DIAGNOSTIC_* value. Without this callback, `message` goes to stderr.
   void (*on_diagnostic)(void* user_data, uint32_t kind, const char* message);
+  void (*on_data)(void* user_data, const ListcastDataMessage* message);
+  void (*on_data_result)(void* user_data, const ListcastDataResult* result);
 } ListcastCallbacks;
 
 // Returns the library's version, such as "0.1.0".
@@ -282,6 +310,11 @@ LISTCAST_EXPORT ListcastStatus listcast_unpublish_track(ListcastClient* client, 
 LISTCAST_EXPORT ListcastStatus listcast_send(ListcastClient* client, uint8_t track_id,
                                              const void* payload, size_t payload_size,
                                              uint32_t flags, uint64_t* sequence);
+// `options` and `message_id` may be NULL.
+LISTCAST_EXPORT ListcastStatus listcast_send_data(ListcastClient* client, const void* payload,
+                                                  size_t payload_size,
+                                                  const ListcastDataOptions* options,
+                                                  uint64_t* message_id);
 
 LISTCAST_EXPORT ListcastStatus listcast_request_keyframe(ListcastClient* client, uint32_t sender_id,
                                                          uint8_t track_id);

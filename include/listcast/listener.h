@@ -32,6 +32,10 @@ class Listener {
   virtual void on_target_bit_rate(std::uint64_t /*bits_per_second*/) {}
   virtual void on_transport_changed(const TransportStatus& /*status*/) {}
 
+  virtual void on_data(const DataMessage& /*message*/) {}
+  // Follows each reliable message that send_data has accepted.
+  virtual void on_data_result(const DataResult& /*result*/) {}
+
   virtual void on_diagnostic(const Diagnostic& diagnostic) {
     std::fprintf(stderr, "listcast: %s\n", diagnostic.message.c_str());
   }

@@ -18,6 +18,10 @@ inline constexpr std::size_t kMaxTracksPerMember = 16;
 inline constexpr std::size_t kMaxTrackLabelBytes = 256;
 // Limit of the sum of both over a member's published tracks.
 inline constexpr std::size_t kMaxTotalTrackLabelBytes = 1280;
+// Limits of a data message: its payload, its topic and its list of recipients.
+inline constexpr std::size_t kMaxDataBytes = 16384;
+inline constexpr std::size_t kMaxDataTopicBytes = 256;
+inline constexpr std::size_t kMaxDataRecipientCount = 64;
 // The target bit rate of an uplink without a known limit.
 inline constexpr std::uint64_t kUnlimitedBitRate = UINT64_MAX;
 // What a client sends at most while it sends direct copies. It fits an uplink of 5 Mbps.
@@ -39,6 +43,8 @@ enum class ErrorCode : std::uint8_t {
   kDirectoryUnavailable,
   // Reserved. A request that a later one has replaced is still saved or refused by itself.
   kSuperseded,
+  // Too many reliable data messages await their results.
+  kQueueFull,
 };
 
 constexpr std::string_view to_string(ErrorCode code) {
@@ -54,7 +60,8 @@ constexpr std::string_view to_string(ErrorCode code) {
                                          "permission_denied",
                                          "call_full",
                                          "directory_unavailable",
-                                         "superseded"};
+                                         "superseded",
+                                         "queue_full"};
   return kNames[static_cast<std::size_t>(code)];
 }
 
@@ -282,6 +289,36 @@ struct RelaySelection {
   std::optional<std::uint16_t> remote;
 
   bool operator==(const RelaySelection&) const = default;
+};
+
+struct DataOptions {
+  std::string topic;
+  // Identities. If empty, all other members.
+  std::vector<std::string> recipients;
+  // A sender's reliable messages arrive once and in order. A lossy one arrives at most once.
+  bool is_reliable = true;
+};
+
+struct DataSendResult {
+  ErrorCode error = ErrorCode::kOk;
+  // Increases with each message of the client.
+  std::uint64_t message_id = 0;
+};
+
+struct DataMessage {
+  std::uint32_t sender_id = 0;
+  std::string sender_identity;
+  std::uint64_t message_id = 0;
+  std::string topic;
+  std::vector<std::uint8_t> payload;
+  bool is_reliable = true;
+};
+
+// The outcome of a reliable data message.
+struct DataResult {
+  std::uint64_t message_id = 0;
+  // The identities that may lack the message. Empty if all recipients have got it.
+  std::vector<std::string> unconfirmed_recipients;
 };
 
 enum class DiagnosticKind : std::uint8_t {

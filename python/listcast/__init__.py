@@ -13,9 +13,12 @@ The package loads $LISTCAST_LIBRARY, or the library that pip built, or liblistca
 from .client import Client, Request
 from .context import Context
 from .types import (
+    MAX_DATA_BYTES,
     MAX_PAYLOAD_BYTES,
     UNLIMITED_BIT_RATE,
     AudioDuplication,
+    DataMessage,
+    DataResult,
     ErrorCode,
     Event,
     Gap,
@@ -42,11 +45,14 @@ from .types import (
 )
 
 __all__ = [
+    "MAX_DATA_BYTES",
     "MAX_PAYLOAD_BYTES",
     "UNLIMITED_BIT_RATE",
     "AudioDuplication",
     "Client",
     "Context",
+    "DataMessage",
+    "DataResult",
     "ErrorCode",
     "Event",
     "Gap",

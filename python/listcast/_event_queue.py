@@ -8,6 +8,7 @@ import time
 from typing import Callable, Iterator, Optional, TypeVar, Union
 
 from .types import (
+    DataMessage,
     ErrorCode,
     Event,
     Gap,
@@ -128,9 +129,12 @@ class EventQueue:
         raise ListcastError(ErrorCode.INVALID_STATE, "the client is closed")
 
     def skip_packets(self, is_excluded: Callable[[str], bool]) -> None:
-        """Replaces the queued packets of each excluded sender with gaps."""
+        """Replaces the queued packets of each excluded sender with gaps, and drops its data."""
         with self._lock:
             for events in (self._retained, self._events):
+                for event in events.copy():
+                    if isinstance(event, DataMessage) and is_excluded(event.sender_identity):
+                        events.remove(event)
                 for index, event in enumerate(events.copy()):
                     if isinstance(event, Packet) and is_excluded(event.sender_identity):
                         events[index] = self._discard_packet(event, GapReason.SKIPPED)

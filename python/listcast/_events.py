@@ -97,6 +97,24 @@ def _convert_transport(pointer: Any) -> types.Transport:
     )
 
 
+def _convert_data_message(pointer: Any) -> types.DataMessage:
+    message = pointer[0]
+    return types.DataMessage(
+        message.sender_id,
+        decode_text(message.sender_identity),
+        message.message_id,
+        decode_text(message.topic),
+        message.is_reliable,
+        message.payload[: message.payload_size],
+    )
+
+
+def _convert_data_result(pointer: Any) -> types.DataResult:
+    result = pointer[0]
+    identities = result.unconfirmed_recipients[: result.unconfirmed_recipient_count]
+    return types.DataResult(result.message_id, [decode_text(identity) for identity in identities])
+
+
 _CONVERTERS: dict[str, Callable[..., types.Event]] = {
     "on_request_completed": _convert_request_result,
     "on_roster_changed": convert_roster,
@@ -107,6 +125,8 @@ _CONVERTERS: dict[str, Callable[..., types.Event]] = {
     "on_keyframe_request": types.KeyframeRequest,
     "on_target_bit_rate": types.TargetBitRate,
     "on_transport_changed": _convert_transport,
+    "on_data": _convert_data_message,
+    "on_data_result": _convert_data_result,
 }
 
 # The handler of each open client, by the `user_data` of its callbacks. The C callbacks below are

@@ -142,6 +142,35 @@ class Transport(Structure):
     ]
 
 
+class DataOptions(SizedStructure):
+    _fields_ = [
+        ("topic", c_char_p),
+        ("recipients", POINTER(c_char_p)),
+        ("recipient_count", c_size_t),
+        ("is_lossy", c_bool),
+    ]
+
+
+class DataMessage(Structure):
+    _fields_ = [
+        ("payload", POINTER(c_char)),
+        ("payload_size", c_size_t),
+        ("topic", c_char_p),
+        ("sender_identity", c_char_p),
+        ("message_id", c_uint64),
+        ("sender_id", c_uint32),
+        ("is_reliable", c_bool),
+    ]
+
+
+class DataResult(Structure):
+    _fields_ = [
+        ("message_id", c_uint64),
+        ("unconfirmed_recipients", POINTER(c_char_p)),
+        ("unconfirmed_recipient_count", c_size_t),
+    ]
+
+
 def _select_statistics_type(name: str) -> Any:
     if name.startswith("is_"):
         return c_bool
@@ -164,6 +193,8 @@ CALLBACK_TYPES = {
     "on_target_bit_rate": CFUNCTYPE(None, c_void_p, c_uint64),
     "on_transport_changed": CFUNCTYPE(None, c_void_p, POINTER(Transport)),
     "on_diagnostic": CFUNCTYPE(None, c_void_p, c_uint32, c_char_p),
+    "on_data": CFUNCTYPE(None, c_void_p, POINTER(DataMessage)),
+    "on_data_result": CFUNCTYPE(None, c_void_p, POINTER(DataResult)),
 }
 
 
@@ -194,6 +225,7 @@ _PARAMETER_TYPES: dict[str, list[Any]] = {
     "set_track_muted": [c_void_p, c_uint8, c_bool],
     "unpublish_track": [c_void_p, c_uint8],
     "send": [c_void_p, c_uint8, c_char_p, c_size_t, c_uint32, POINTER(c_uint64)],
+    "send_data": [c_void_p, c_char_p, c_size_t, POINTER(DataOptions), POINTER(c_uint64)],
     "request_keyframe": [c_void_p, c_uint32, c_uint8],
     "set_repair_timeout": [c_void_p, c_uint32, c_uint8, c_uint32],
     "set_video_preference": [c_void_p, c_char_p, c_bool, c_uint8, c_uint8],

@@ -27,6 +27,14 @@ _SIGNAL_CHECK_INTERVAL_MS = 100
 _handler_keys = itertools.count(1)
 
 
+def _encode_identities(name: str, identities: Iterable[str]) -> "ctypes.Array[ctypes.c_char_p]":
+    if isinstance(identities, str):
+        message = f"{name} is the string {identities!r}; pass a list of identities"
+        raise ListcastError(ErrorCode.INVALID_ARGUMENT, message)
+    encoded = [encode_text("identity", identity) for identity in identities]
+    return (ctypes.c_char_p * len(encoded))(*encoded)
+
+
 class Request(NamedTuple):
     """A pending directory request. Its RequestResult also arrives as an event."""
 
@@ -148,14 +156,11 @@ class Client:
 
     def set_source_filter(self, identities: Iterable[str], *, include: bool = False) -> Request:
         """Receives all senders but `identities`, or with `include` only them."""
-        if isinstance(identities, str):
-            message = f"identities is the string {identities!r}; pass a list of identities"
-            raise ListcastError(ErrorCode.INVALID_ARGUMENT, message)
-        encoded = [encode_text("identity", identity) for identity in identities]
+        encoded = _encode_identities("identities", identities)
         request = self._start_request(
             library.listcast_set_source_filter,
             _native.FILTER_INCLUDE if include else _native.FILTER_EXCLUDE,
-            (ctypes.c_char_p * len(encoded))(*encoded),
+            encoded,
             len(encoded),
         )
         self._skip_excluded_packets()
@@ -221,6 +226,26 @@ class Client:
         flags |= 0 if is_end_of_frame else _native.PACKET_FRAME_CONTINUES
         arguments = (check_range("track_id", track_id), payload, len(payload), flags)
         return int(self._read(library.listcast_send, ctypes.c_uint64, *arguments))
+
+    def send_data(
+        self,
+        payload: Union[bytes, bytearray, memoryview],
+        *,
+        topic: str = "",
+        recipients: Iterable[str] = (),
+        is_reliable: bool = True,
+    ) -> int:
+        """Sends to `recipients`, or else to all. Returns the message_id of the DataResult."""
+        payload = memoryview(payload).tobytes()
+        identities = _encode_identities("recipients", recipients)
+        options = _native.DataOptions(
+            topic=encode_text("topic", topic),
+            recipients=identities,
+            recipient_count=len(identities),
+            is_lossy=not is_reliable,
+        )
+        arguments = (payload, len(payload), options)
+        return int(self._read(library.listcast_send_data, ctypes.c_uint64, *arguments))
 
     def request_keyframe(self, sender_id: int, track_id: int) -> None:
         self._handle.call(

@@ -4,6 +4,7 @@ from enum import IntEnum
 from typing import NamedTuple, Optional, Union
 
 MAX_PAYLOAD_BYTES = 2048
+MAX_DATA_BYTES = 16384
 UNLIMITED_BIT_RATE = 2**64 - 1
 
 
@@ -21,6 +22,7 @@ class ErrorCode(IntEnum):
     CALL_FULL = 10
     DIRECTORY_UNAVAILABLE = 11
     SUPERSEDED = 12
+    QUEUE_FULL = 13
     TIMEOUT = 256
     INVALID_STATE = 257
     SYSTEM_ERROR = 258
@@ -182,6 +184,22 @@ class Transport(NamedTuple):
     withheld_tracks: list[WithheldTrack]
 
 
+class DataMessage(NamedTuple):
+    sender_id: int
+    sender_identity: str
+    message_id: int
+    topic: str
+    is_reliable: bool
+    payload: bytes
+
+
+class DataResult(NamedTuple):
+    """The outcome of a reliable message. The listed identities may lack it."""
+
+    message_id: int
+    unconfirmed_recipients: list[str]
+
+
 class Statistics(NamedTuple):
     """An estimate of 0 means that no limit has been observed, and a relay of 0 means none."""
 
@@ -209,5 +227,15 @@ class Statistics(NamedTuple):
 
 
 Event = Union[
-    Packet, Gap, Track, Roster, RequestResult, Removal, KeyframeRequest, TargetBitRate, Transport
+    Packet,
+    Gap,
+    Track,
+    Roster,
+    RequestResult,
+    Removal,
+    KeyframeRequest,
+    TargetBitRate,
+    Transport,
+    DataMessage,
+    DataResult,
 ]

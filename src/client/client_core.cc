@@ -112,6 +112,20 @@ std::vector<PeerData> ClientCore::take_peer_data() {
   return media_session->get_peer_data().take_changes();
 }
 
+DataSendResult ClientCore::send_data(TimePoint now, std::span<const std::uint8_t> payload,
+                                     const DataOptions& options) {
+  MediaSession* session = implementation_->find_media_session();
+  if (session == nullptr) return {ErrorCode::kNotJoined};
+  const ErrorCode error = session->get_data_exchange().send_message(
+      now, implementation_->last_data_id + 1, payload, options);
+  return {error, error == ErrorCode::kOk ? ++implementation_->last_data_id : 0};
+}
+
+void ClientCore::confirm_data(std::uint32_t sender_id, std::uint64_t message_id) {
+  if (MediaSession* session = implementation_->find_media_session())
+    session->get_data_exchange().confirm_message(MemberId{sender_id}, message_id);
+}
+
 std::optional<PeerStatus> ClientCore::find_peer_status(std::uint32_t member_id) const {
   const MediaSession* session = implementation_->find_media_session();
   const Peer* peer = session ? session->get_peers().find_peer(MemberId{member_id}) : nullptr;

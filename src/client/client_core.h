@@ -42,6 +42,8 @@ struct ClientOptions {
   double max_direct_bits_per_second = kDefaultMaxDirectBitRate;
   // Only for a gateway's clients. See telemetry::make_gateway_credential.
   Bytes gateway_credential;
+  // Whether the driver passes data messages on, and calls ClientCore::confirm_data afterwards.
+  bool confirms_data = false;
 };
 
 struct PeerStatus {
@@ -132,6 +134,14 @@ class ClientCore {
   std::optional<PeerStatus> find_peer_status(std::uint32_t member_id) const;
   // Makes the member answer, also if it sends no media.
   void probe_peer(TimePoint now, std::uint32_t member_id);
+
+  // Data messages. A resumed core's message ids are higher than those of its predecessors, and it
+  // receives again what they have not confirmed.
+
+  DataSendResult send_data(TimePoint now, std::span<const std::uint8_t> payload,
+                           const DataOptions& options);
+  // Confirms the sender's reliable messages up to `message_id`. See ClientOptions::confirms_data.
+  void confirm_data(std::uint32_t sender_id, std::uint64_t message_id);
 
   // Sending. Tracks can be published in any state and persist across incarnations, with sequence
   // numbers that restart at 0.

@@ -65,6 +65,7 @@ void ClientCore::Implementation::handle_timeout(TimePoint now) {
 TimePoint ClientCore::Implementation::get_next_deadline() const {
   if (has_pending_events_ || !events_.is_empty()) return TimePoint{};
   const MediaSession* session = find_running_session();
+  if (current_ && current_->media_session->get_data_exchange().has_events()) return TimePoint{};
   return std::min(directory_deadline_, session ? session->get_next_deadline() : kNever);
 }
 
@@ -74,12 +75,23 @@ MediaSession* ClientCore::Implementation::find_running_session() const {
 }
 
 std::optional<Event> ClientCore::Implementation::poll_event() {
-  if (events_.is_empty()) return std::nullopt;
+  if (events_.is_empty()) return poll_data_event();
   if (current_ == nullptr) return events_.pop_event();
   std::optional<Event> event =
       poll_deliverable_event(events_, current_->media_session->get_peers(), statistics);
   if (const auto* target = event ? std::get_if<TargetBitRate>(&*event) : nullptr)
     delivered_target_bit_rate_ = target->bits_per_second;
+  return event;
+}
+
+std::optional<Event> ClientCore::Implementation::poll_data_event() {
+  if (current_ == nullptr) return std::nullopt;
+  DataExchange& exchange = current_->media_session->get_data_exchange();
+  if (!exchange.has_events()) return std::nullopt;
+  std::optional<Event> event = exchange.poll_event();
+  const auto* message = event ? std::get_if<DataMessage>(&*event) : nullptr;
+  if (message != nullptr && message->is_reliable && !options_.confirms_data)
+    exchange.confirm_message(MemberId{message->sender_id}, message->message_id);
   return event;
 }
 
@@ -107,7 +119,7 @@ RequestId ClientCore::Implementation::leave(TimePoint now) {
     lingering_ = current_;
     linger_end_time_ = now + kLingerDuration;
   }
-  if (current_) end_membership();
+  if (current_) end_membership(now);
   return track_request(*membership, membership->directory.leave(now), RequestKind::kLeave);
 }
 
@@ -280,13 +292,15 @@ void ClientCore::Implementation::start_membership(
   current_ = memberships_.emplace_back(std::move(membership)).get();
 }
 
-void ClientCore::Implementation::end_membership() {
+void ClientCore::Implementation::end_membership(TimePoint now) {
   // The filter requests that waited for the join are refused, so no later join may carry them.
   if (!current_->is_joined && current_->join_filter) {
     settings.source_filter = *current_->join_filter;
     public_source_filter = to_public_filter(settings.source_filter);
   }
   MediaSession& media_session = *std::exchange(current_, nullptr)->media_session;
+  for (DataResult& result : media_session.get_data_exchange().finish_messages(now))
+    events_.push_event(std::move(result));
   media_session.stop_media();
   events_.discard_call_events();
   statistics.failover_count += media_session.get_failover_count();
@@ -309,7 +323,7 @@ void ClientCore::Implementation::process_events(TimePoint now) {
           lingering_ = current_;
           linger_end_time_ = now + kLingerDuration;
         }
-        end_membership();
+        end_membership(now);
         events_.push_event(to_public_reason(removal->reason));
       } else if (std::holds_alternative<membership::DirectoryUnreachable>(*event)) {
         membership.media_session->resend_state(now);
@@ -389,7 +403,7 @@ void ClientCore::Implementation::handle_result(TimePoint now, Membership& member
   }
   const bool is_current = &membership == current_;
   if (is_current && is_final && !is_saved && result.operation == membership::Operation::kJoin) {
-    end_membership();
+    end_membership(now);
   }
   // The application may send, or read the roster, as soon as it sees the result.
   const bool has_new_roster = is_current && is_saved && adopt_roster(now);

@@ -43,6 +43,7 @@ class ClientCore::Implementation {
   RosterInfo roster;
   SourceFilter public_source_filter;
   ClientStatistics statistics;
+  uint64_t last_data_id = 0;
 
  private:
   struct OpenRequest {
@@ -94,7 +95,8 @@ class ClientCore::Implementation {
   void transfer_leave(TimePoint now, Membership& membership, RequestId id,
                       membership::RosterVersion min_version);
   void start_membership(const std::optional<MediaSession::Resumption>& resumption);
-  void end_membership();
+  void end_membership(TimePoint now);
+  std::optional<Event> poll_data_event();
   // Returns the media session that handles datagrams and timers, if any.
   MediaSession* find_running_session() const;
   void erase_finished_memberships(TimePoint now);

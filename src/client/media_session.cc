@@ -108,6 +108,7 @@ void MediaSession::apply_settings(TimePoint now) {
   if (!member_) return;
   // The local filter counts from the request on, whatever the roster says.
   member_->filter = dependencies_.settings.source_filter;
+  get_data_exchange().set_member(*member_);
   for (Peer& peer : peers_.list_peers()) {
     const bool was_accepted =
         std::exchange(peer.is_accepted, membership::is_subscribed(*member_, peer.member));

@@ -80,6 +80,7 @@ class MediaSession final : private link::EndpointHandler {
   }
   bool is_superseded() const { return control_.is_superseded(); }
   PeerDataExchange& get_peer_data() { return control_.get_peer_data(); }
+  DataExchange& get_data_exchange() { return control_.get_data_exchange(); }
   Demand get_downlink_demand() const { return downlink_demand_; }
   void apply_settings(TimePoint now);
   // The call has ended. Tells the peers, which may not reach the directory, while the session runs.

@@ -125,6 +125,7 @@ void ClientCore::Implementation::resume(TimePoint now, const std::string& bytes,
       state.ticket_key_id(),
       static_cast<uint32_t>(epoch << kShortEpochShift)};
   start_membership(MediaSession::Resumption{read_key(state.secret_key()), epoch});
+  last_data_id = epoch << kEpochShift;
   if (!current_->directory.resume(now, credentials)) {
     suspend(now);
     throw std::invalid_argument("the resumption state has no valid token or roster");
@@ -148,7 +149,7 @@ void ClientCore::Implementation::resume(TimePoint now, const std::string& bytes,
 }
 
 void ClientCore::Implementation::suspend(TimePoint now) {
-  if (current_ != nullptr) end_membership();
+  if (current_ != nullptr) end_membership(now);
   lingering_ = nullptr;
   process_events(now);
 }

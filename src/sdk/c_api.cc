@@ -28,8 +28,9 @@ namespace {
 
 // The C and C++ enumerations are converted by value. Each assertion checks the last enumerator.
 static_assert(LISTCAST_MAX_PAYLOAD_BYTES == kMaxPayloadBytes);
+static_assert(LISTCAST_MAX_DATA_BYTES == kMaxDataBytes);
 static_assert(LISTCAST_UNLIMITED_BIT_RATE == kUnlimitedBitRate);
-static_assert(LISTCAST_SUPERSEDED == to_integer(ErrorCode::kSuperseded));
+static_assert(LISTCAST_QUEUE_FULL == to_integer(ErrorCode::kQueueFull));
 static_assert(LISTCAST_THREADING_APPLICATION_LOOP == to_integer(Threading::kApplicationLoop));
 static_assert(LISTCAST_REQUEST_REFRESH_TOKEN == to_integer(RequestKind::kRefreshToken));
 static_assert(LISTCAST_DIAGNOSTIC_NODE_LIST == to_integer(DiagnosticKind::kNodeList));
@@ -344,6 +345,26 @@ ListcastStatus listcast_send(ListcastClient* client, uint8_t track_id, const voi
     write_optional_output(sequence, result.sequence);
     return convert_error(result.error, "track_id {}, payload_size {} (range: 1 to {})", track_id,
                          payload_size, kMaxPayloadBytes);
+  });
+}
+
+ListcastStatus listcast_send_data(ListcastClient* client, const void* payload, size_t payload_size,
+                                  const ListcastDataOptions* options, uint64_t* message_id) {
+  return convert_exceptions([&] {
+    const ListcastDataOptions fields =
+        options ? read_struct(options, "options") : ListcastDataOptions{};
+    if (payload_size > 0) require_pointer(payload, "payload");
+    const DataOptions converted{read_optional_text(fields.topic),
+                                read_texts(fields.recipients, fields.recipient_count, "recipients"),
+                                !fields.is_lossy};
+    const DataSendResult result = get_client(client).send_data(
+        {static_cast<const uint8_t*>(payload), payload_size}, converted);
+    write_optional_output(message_id, result.message_id);
+    return convert_error(
+        result.error,
+        "payload_size {} (limit: {}), topic of {} bytes (limit: {}), {} recipients (limit: {})",
+        payload_size, kMaxDataBytes, converted.topic.size(), kMaxDataTopicBytes,
+        fields.recipient_count, kMaxDataRecipientCount);
   });
 }
 

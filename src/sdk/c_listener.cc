@@ -1,5 +1,7 @@
 #include "sdk/c_listener.h"
 
+#include <algorithm>
+
 #include "base/ids.h"
 #include "base/thread_instance.h"
 
@@ -127,6 +129,26 @@ void CListener::on_transport_changed(const TransportStatus& status) {
                                     .withheld_track_count = addresses.size(),
                                     .mode = to_integer(status.mode)};
   callbacks_.on_transport_changed(callbacks_.user_data, &converted);
+}
+
+void CListener::on_data(const DataMessage& message) {
+  if (!callbacks_.on_data) return;
+  const ListcastDataMessage converted{.payload = message.payload.data(),
+                                      .payload_size = message.payload.size(),
+                                      .topic = message.topic.c_str(),
+                                      .sender_identity = message.sender_identity.c_str(),
+                                      .message_id = message.message_id,
+                                      .sender_id = message.sender_id,
+                                      .is_reliable = message.is_reliable};
+  callbacks_.on_data(callbacks_.user_data, &converted);
+}
+
+void CListener::on_data_result(const DataResult& result) {
+  if (!callbacks_.on_data_result) return;
+  std::vector<const char*> identities(result.unconfirmed_recipients.size());
+  std::ranges::transform(result.unconfirmed_recipients, identities.begin(), &std::string::c_str);
+  const ListcastDataResult converted{result.message_id, identities.data(), identities.size()};
+  callbacks_.on_data_result(callbacks_.user_data, &converted);
 }
 
 void CListener::on_diagnostic(const Diagnostic& diagnostic) {

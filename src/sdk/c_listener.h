@@ -23,6 +23,8 @@ class CListener final : public Listener {
   void on_keyframe_request(uint8_t track_id) override;
   void on_target_bit_rate(uint64_t bits_per_second) override;
   void on_transport_changed(const TransportStatus& status) override;
+  void on_data(const DataMessage& message) override;
+  void on_data_result(const DataResult& result) override;
   void on_diagnostic(const Diagnostic& diagnostic) override;
 
  private:

@@ -111,6 +111,10 @@ SendResult Client::send(uint8_t track_id, std::span<const uint8_t> payload, Pack
   return result;
 }
 
+DataSendResult Client::send_data(std::span<const uint8_t> payload, const DataOptions& options) {
+  return call_core(*driver_, *hosted_, &ClientCore::send_data, payload, options);
+}
+
 ErrorCode Client::request_keyframe(uint32_t sender_id, uint8_t track_id) {
   return call_core(*driver_, *hosted_, &ClientCore::request_keyframe, sender_id, track_id);
 }

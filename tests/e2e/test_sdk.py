@@ -102,6 +102,18 @@ def test_events_carry_every_field(context: listcast.Context, mint_token: MintTok
     assert read_event(bob, listcast.Removal).reason == listcast.RemovalReason.REPLACED
 
 
+def test_data_messages_carry_every_field(context: listcast.Context, mint_token: MintToken) -> None:
+    ann, bob = join_call(context, mint_token("änn")), join_call(context, mint_token("bob"))
+    payload = bytes(range(256)) * 64
+    message_id = bob.send_data(payload, topic="tópic", recipients=["änn", "nobody"])
+    message = (bob.get_member_id(), "bob", message_id, "tópic", True, payload)
+    assert read_event(ann, listcast.DataMessage) == message
+    assert read_event(bob, listcast.DataResult) == (message_id, ["nobody"])
+    bob.send_data(b"", is_reliable=False)
+    assert read_event(ann, listcast.DataMessage)[3:] == ("", False, b"")
+    assert get_error_code(lambda: bob.send_data(payload + b"x")) == ErrorCode.PAYLOAD_TOO_LARGE
+
+
 def test_filtered_packets_are_reported_as_skipped(
     context: listcast.Context, mint_token: MintToken
 ) -> None:

@@ -17,6 +17,8 @@ struct EventDispatcher {
   void operator()(KeyframeRequest request) const { listener.on_keyframe_request(request.track_id); }
   void operator()(TargetBitRate rate) const { listener.on_target_bit_rate(rate.bits_per_second); }
   void operator()(const TransportStatus& status) const { listener.on_transport_changed(status); }
+  void operator()(const DataMessage& message) const { listener.on_data(message); }
+  void operator()(const DataResult& result) const { listener.on_data_result(result); }
 
   Listener& listener;
 };

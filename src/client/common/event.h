@@ -36,8 +36,9 @@ struct PeerData {
   std::optional<std::string> data;
 };
 
-using Event = std::variant<PacketEvent, Gap, RequestResult, RosterInfo, RemovalReason, TrackChange,
-                           KeyframeRequest, TargetBitRate, TransportStatus>;
+using Event =
+    std::variant<PacketEvent, Gap, RequestResult, RosterInfo, RemovalReason, TrackChange,
+                 KeyframeRequest, TargetBitRate, TransportStatus, DataMessage, DataResult>;
 
 // Derives the count from the range, and leaves sender_identity empty.
 Gap make_gap(uint32_t sender_id, uint8_t track_id, uint64_t first_sequence, uint64_t next_sequence,

@@ -62,7 +62,8 @@ class EventQueue {
     erase_polled_events();
     std::erase_if(events_, [](const Event& event) {
       return !std::holds_alternative<RequestResult>(event) &&
-             !std::holds_alternative<RemovalReason>(event);
+             !std::holds_alternative<RemovalReason>(event) &&
+             !std::holds_alternative<DataResult>(event);
     });
   }
 

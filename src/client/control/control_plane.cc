@@ -99,6 +99,10 @@ bool ControlPlane::handle_message(TimePoint now, MemberId sender, ByteView bytes
     return false;
   }
   peer->last_receive_time = now;
+  if (!message.data_frame().empty()) {
+    data_.handle_frame(now, *peer, message.data_frame());
+    return false;
+  }
   if (message.data_version() != 0) {
     peer_data_.handle_message(now, *peer, message);
     return false;
@@ -175,6 +179,7 @@ void ControlPlane::announce_leave(TimePoint now) const {
 
 void ControlPlane::handle_departure(TimePoint now, Peer& peer) {
   peer_data_.remove_peer(peer.member.id);
+  data_.remove_peer(peer);
   compare_tracks(peer, {});
   proto::ControlMessage message;
   message.set_removal_proof(directory_.get_removal_proof());
@@ -202,6 +207,7 @@ void ControlPlane::handle_stray_record(TimePoint now, MemberId sender, bool is_m
 
 void ControlPlane::handle_timeout(TimePoint now, Duration local_delay) {
   peer_data_.handle_timeout(now);
+  data_.handle_timeout(now);
   roster_gossip_.handle_timeout(now);
   if (now >= removed_members_.get_next_deadline()) {
     for (const RemovedMembers::Notice& notice : removed_members_.take_due_notices(now)) {
@@ -237,6 +243,7 @@ void ControlPlane::apply_state(TimePoint now, Peer& peer, proto::PeerState state
   for (const proto::Track& track : state.tracks())
     peer.first_sequences[track.id()] = track.first_sequence();
   peer.remote_state = std::move(state);
+  data_.handle_peer_state();
 }
 
 // The previous core may have confirmed the roster that lists `member`. That member sends it again

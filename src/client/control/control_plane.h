@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/control/data_exchange.h"
 #include "client/control/peer_data_exchange.h"
 #include "client/control/removed_members.h"
 #include "client/control/roster_gossip.h"
@@ -26,6 +27,7 @@ class ControlPlane {
   void set_first_version(uint64_t version) {
     first_version_ = version;
     peer_data_.set_first_version(version);
+    data_.set_epoch(version >> kEpochShift);
   }
   // Returns whether the message has changed what is known about a peer.
   bool handle_message(TimePoint now, MemberId sender, ByteView bytes);
@@ -33,6 +35,7 @@ class ControlPlane {
   void publish_state(TimePoint now, proto::PeerState shared_state);
   void resend_state(TimePoint now, std::optional<MemberId> member = {});
   PeerDataExchange& get_peer_data() { return peer_data_; }
+  DataExchange& get_data_exchange() { return data_; }
   // `bytes` is a PeerState that this member knew before it resumed.
   void restore_peer(TimePoint now, MemberId member, const std::string& bytes);
   // Whether a peer has acknowledged a state of a later epoch than this core's.
@@ -52,7 +55,8 @@ class ControlPlane {
   void handle_timeout(TimePoint now, Duration local_delay);
   TimePoint get_next_deadline() const {
     return std::min({next_deadline_, removed_members_.get_next_deadline(),
-                     peer_data_.get_next_deadline(), roster_gossip_.get_next_deadline()});
+                     peer_data_.get_next_deadline(), data_.get_next_deadline(),
+                     roster_gossip_.get_next_deadline()});
   }
 
   // Returns and forgets the changes of remote tracks, oldest first.
@@ -75,6 +79,7 @@ class ControlPlane {
   std::optional<uint32_t> published_primary_;
   RemovedMembers removed_members_;
   PeerDataExchange peer_data_{peers_, router_};
+  DataExchange data_{peers_, router_};
   uint64_t first_version_ = 0;
   // The PeerState for members that the roster lacks. Empty unless this member has resumed.
   std::string introduction_state_;

@@ -71,6 +71,8 @@ struct Participant final : Listener {
   void on_keyframe_request(uint8_t track_id) override;
   void on_target_bit_rate(uint64_t bits_per_second) override { target_bit_rate = bits_per_second; }
   void on_transport_changed(const TransportStatus& status) override { transport = status; }
+  void on_data(const DataMessage& message) override { data_messages.push_back(message); }
+  void on_data_result(const DataResult& result) override { data_results.push_back(result); }
 
   testing::MemoryNetwork& network;
   testing::MemoryNetwork::Port& port;
@@ -101,6 +103,8 @@ struct Participant final : Listener {
   std::map<std::pair<uint32_t, uint8_t>, Flow> flows;
   std::vector<RequestResult> results;
   std::vector<std::pair<TrackEvent, TrackInfo>> track_events;
+  std::vector<DataMessage> data_messages;
+  std::vector<DataResult> data_results;
   std::optional<RemovalReason> removal;
   uint64_t roster_version = 0;
   uint32_t member_id = 0;

@@ -1,0 +1,210 @@
+// Data messages between the members of a call (docs/data.md).
+#include <gmock/gmock.h>
+
+#include "client/control/data_stream.h"
+#include "tests/unit/client/call_fixture.h"
+
+namespace listcast::client {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::SizeIs;
+
+Bytes make_payload(size_t index) {
+  Bytes payload(index % 4 == 0 ? index * 4099 % (kMaxDataBytes + 1) : index % 50);
+  for (size_t offset = 0; offset < payload.size(); ++offset) payload[offset] = index + offset * 7;
+  return payload;
+}
+
+class DataTest : public CallFixture {
+ protected:
+  void start_members(size_t count) {
+    add_participants(count, 2);
+    join_all();
+  }
+
+  DataSendResult send_text(Participant& sender, std::string_view text, DataOptions options = {}) {
+    return sender.core.send_data(now(), as_bytes(text), options);
+  }
+
+  void send_series(Participant& sender, size_t first_index, size_t end_index) {
+    for (size_t index = first_index; index < end_index; ++index) {
+      ASSERT_EQ(sender.core.send_data(now(), make_payload(index), {}).error, ErrorCode::kOk);
+      run_for(20ms);
+    }
+  }
+
+  static void expect_series(const Participant& receiver, size_t count) {
+    ASSERT_EQ(receiver.data_messages.size(), count);
+    for (size_t index = 0; index < count; ++index)
+      ASSERT_EQ(receiver.data_messages[index].payload, make_payload(index));
+  }
+
+  static void expect_confirmations(const Participant& sender, size_t count) {
+    EXPECT_THAT(sender.data_results, SizeIs(count));
+    for (const DataResult& result : sender.data_results)
+      EXPECT_THAT(result.unconfirmed_recipients, IsEmpty());
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, DataTest, ::testing::Range(1, 1 + get_seed_count()));
+
+TEST_P(DataTest, ReachesOnlyItsRecipientsWithItsTopic) {
+  start_members(3);
+  const uint64_t id =
+      send_text(participants_[0], "hi", {"greeting", {"member 2", "nobody"}}).message_id;
+  run_for(200ms);
+  EXPECT_THAT(participants_[1].data_messages, IsEmpty());
+  const DataMessage& message = participants_[2].data_messages.at(0);
+  EXPECT_EQ(message.sender_identity, "member 0");
+  EXPECT_EQ(message.topic, "greeting");
+  EXPECT_EQ(as_text(message.payload), "hi");
+  EXPECT_EQ(participants_[0].data_results.at(0).message_id, id);
+  EXPECT_THAT(participants_[0].data_results.at(0).unconfirmed_recipients, ElementsAre("nobody"));
+}
+
+TEST_P(DataTest, ReliableMessagesSurviveLossAndARelayFailureWithoutDirectory) {
+  start_members(3);
+  directory_port_->is_stopped = true;
+  for (Participant& participant : participants_)
+    participant.uplink.loss_ratio = participant.downlink.loss_ratio = 0.15;
+  send_series(participants_[0], 0, 50);
+  kill_relay(get_relay(participants_[0].core.get_relays().primary));
+  kill_relay(get_relay(participants_[1].core.get_relays().primary));
+  send_series(participants_[0], 50, 150);
+  run_for(10s);
+  expect_series(participants_[1], 150);
+  expect_series(participants_[2], 150);
+  expect_confirmations(participants_[0], 150);
+}
+
+TEST_P(DataTest, MessageFollowsAJoinAtOnce) {
+  start_members(1);
+  Participant& sender = add_participant(1);
+  sender.core.join(now());
+  while (sender.core.get_state() != MembershipState::kJoined) run_for(1ms);
+  send_series(sender, 0, 5);
+  run_for(1500ms);
+  expect_series(participants_[0], 5);
+}
+
+TEST_P(DataTest, ResumedReceiverGetsWhatItsPredecessorHasNotConfirmed) {
+  start_members(2);
+  Participant& original = participants_[1];
+  send_series(participants_[0], 0, 20);
+  original.port.is_stopped = true;
+  send_series(participants_[0], 20, 40);
+  Participant& resumed = add_participant(0);
+  resumed.core.resume(now(), original.core.export_state(), 1);
+  send_series(participants_[0], 40, 60);
+  run_for(3s);
+  for (const DataMessage& message : resumed.data_messages) {
+    if (message.message_id > original.data_messages.back().message_id)
+      original.data_messages.push_back(message);
+  }
+  expect_series(original, 60);
+  expect_confirmations(participants_[0], 60);
+}
+
+TEST_P(DataTest, ResumedSenderContinuesWithHigherIds) {
+  start_members(2);
+  send_series(participants_[0], 0, 5);
+  run_for(500ms);
+  participants_[0].port.is_stopped = true;
+  Participant& resumed = add_participant(1);
+  resumed.core.resume(now(), participants_[0].core.export_state(), 1);
+  send_series(resumed, 5, 10);
+  run_for(2s);
+  expect_series(participants_[1], 10);
+  EXPECT_TRUE(std::ranges::is_sorted(participants_[1].data_messages, {}, &DataMessage::message_id));
+}
+
+TEST_P(DataTest, SilentRecipientIsReportedAndDelaysNoOther) {
+  start_members(3);
+  participants_[1].port.is_stopped = true;
+  send_series(participants_[0], 0, 10);
+  run_for(500ms);
+  expect_series(participants_[2], 10);
+  EXPECT_THAT(participants_[0].data_results, IsEmpty());
+  run_for(kDataConfirmationTimeout);
+  ASSERT_THAT(participants_[0].data_results, SizeIs(10));
+  EXPECT_THAT(participants_[0].data_results[9].unconfirmed_recipients, ElementsAre("member 1"));
+
+  participants_[1].port.is_stopped = false;
+  send_text(participants_[0], "later");
+  run_for(10s);
+  EXPECT_EQ(as_text(participants_[1].data_messages.back().payload), "later");
+}
+
+TEST_P(DataTest, ExcludedSenderIsNotDeliveredAndLearnsIt) {
+  start_members(2);
+  participants_[1].core.leave_source(now(), "member 0");
+  send_text(participants_[0], "reliable");
+  send_text(participants_[0], "lossy", {.is_reliable = false});
+  run_for(1s);
+  EXPECT_THAT(participants_[1].data_messages, IsEmpty());
+  EXPECT_THAT(participants_[0].data_results.at(0).unconfirmed_recipients, ElementsAre("member 1"));
+}
+
+TEST_P(DataTest, LeaveSendsTheLastMessageAndReportsItAsUnconfirmed) {
+  start_members(2);
+  send_text(participants_[0], "bye");
+  participants_[0].core.leave(now());
+  run_for(1s);
+  EXPECT_THAT(participants_[1].data_messages, SizeIs(1));
+  EXPECT_THAT(participants_[0].data_results.at(0).unconfirmed_recipients, ElementsAre("member 1"));
+}
+
+TEST_P(DataTest, LossyMessageArrivesWholeAndOnceWithoutAResult) {
+  start_members(2);
+  const Bytes payload(kMaxDataBytes, 7);
+  participants_[0].core.send_data(now(), payload, {.is_reliable = false});
+  run_for(1s);
+  ASSERT_THAT(participants_[1].data_messages, SizeIs(1));
+  EXPECT_EQ(participants_[1].data_messages[0].payload, payload);
+  EXPECT_FALSE(participants_[1].data_messages[0].is_reliable);
+  EXPECT_THAT(participants_[0].data_results, IsEmpty());
+}
+
+TEST_P(DataTest, FullQueueRefusesMessagesAndMediaKeepsFlowing) {
+  add_participants(3, 2);
+  start_call();
+  Participant& sender = participants_[0];
+  EXPECT_EQ(send_text(sender, std::string(kMaxDataBytes + 1, 'x')).error,
+            ErrorCode::kPayloadTooLarge);
+  size_t count = 0;
+  while (send_text(sender, std::string(kMaxDataBytes, 'x')).error == ErrorCode::kOk) ++count;
+  EXPECT_EQ(count, 64);
+  EXPECT_EQ(send_text(sender, "x").error, ErrorCode::kQueueFull);
+  measure_for(10s);
+  expect_confirmations(sender, count);
+  EXPECT_EQ(summarize_worst(kAudio).delivery_ratio, 1);
+  EXPECT_EQ(summarize_worst(kVideo).delivery_ratio, 1);
+}
+
+TEST(DataStreamTest, ReceiverConfirmsOnlyWhatItsApplicationConfirms) {
+  proto::DataContent content;
+  content.set_message_id(1);
+  DataSender sender(0);
+  DataReceiver receiver;
+  sender.push_message(
+      {}, std::make_shared<OutgoingData>(OutgoingData{1, content.SerializeAsString()}), true);
+  receiver.handle_fragment(sender.poll_frame({}, 10ms).value_or(proto::DataFrame{}).reliable());
+  EXPECT_EQ(receiver.take_message().message_id, 1);
+  EXPECT_THAT(sender.handle_acknowledgement({}, receiver.make_acknowledgement(0)), IsEmpty());
+
+  // Its successor has nothing, and says so when the sender asks for the confirmation.
+  DataReceiver successor;
+  const TimePoint now = sender.get_next_deadline();
+  for (int round = 0; round < 2; ++round) {
+    successor.handle_fragment(sender.poll_frame(now, 10ms).value_or(proto::DataFrame{}).reliable());
+    EXPECT_THAT(sender.handle_acknowledgement(now, successor.make_acknowledgement(1)), IsEmpty());
+  }
+  ASSERT_TRUE(successor.has_message());
+  successor.confirm_message(successor.take_message().message_id);
+  EXPECT_THAT(sender.handle_acknowledgement(now, successor.make_acknowledgement(1)),
+              ElementsAre(1));
+}
+
+}  // namespace
+}  // namespace listcast::client
