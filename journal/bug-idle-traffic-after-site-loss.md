@@ -126,3 +126,29 @@ That it caused them is not confirmed, and the run was not repeated without it.
 The checker counts a starved relay's discards as real only in the second column, so its false blame is not comparable.
 In an earlier series, 16 generator threads instead of 14 lowered delivery from 96% (one run) to 83 and 84%, because the nodes lost CPUs. The overload outlasts the joins; that loop is not traced.
 X25519 takes 19% of all CPU time in the burst, the kernel 25%, and the relays' HTTP server and the monitor 5.5%.
+
+## The 71 removals, traced without a reproduction
+
+The run's history was not kept. By reading, three things remove a running member in this scenario:
+
+| Candidate | Result |
+|---|---|
+| A join that is older than the call's record of departures is reported as saved and removed | Ruled out: before the first purge, after 10 minutes, that record is complete. |
+| A late copy of an earlier join replaces the member | The clock comparison refuses it, and the lab's members share one clock. |
+| Expiry | It needs 75 s without news at the proposer, and 60 s at a majority. |
+
+**Reduction 1 was probably not the cause.** 16 simulated scenarios with 60 silent calls and the site's loss, each with and without it, removed nobody. They gave 30% of the members
+delays of 3 or 15 s, 70 to 100% loss on the downlink, 50% on the uplink, pauses of 10 to 33 s with 20 to 50 ms between them, and combinations. It stays reverted, since it was never measured by itself.
+
+**The generator can silence its own participants for that long.** Those without media get 400 µs of each tick, and nothing reported how late their timers were. On real processes, with 28,000 clients on two threads:
+
+| One thread's CPU | Its timers' worst lateness | Removals |
+|---|---|---|
+| Its own, on a busy machine | 0.9 s | 0 |
+| Half taken, from 27 s after the start for 100 s | Grows by 0.87 s per second, to 62 s | 0 |
+| 60% taken for 140 s | 83 s | 0 |
+| The same, with a slice that grows with the lateness | 71 s, and the calls with media lost 71% of their packets | 0 |
+
+That also explains an overload that outlasts the joins: the backlog gets under a tenth of the thread. The larger slice only moves the harm, and was dropped.
+The run with the removals was the one from which the host withheld the most time, so a generator that was over 75 s late is the likeliest cause, and such an expiry is correct.
+But 83 s removed nobody here. A guess is that these replicas dropped datagrams throughout, which suspends expiry. The lab now prints the lateness, so that the next such run decides it.

@@ -110,6 +110,8 @@ TimePoint EmulatorThread::run_tick() {
   }
   process_due_datagrams();
   const TimePoint timer_deadline = run_timers();
+  if (timer_deadline < tick_time && timer_deadline > start_time_)
+    max_timer_lateness_ = std::max(max_timer_lateness_, tick_time - timer_deadline);
   if (poll_time_ == tick_time) return tick_time;
   const TimePoint deadline =
       std::min({timer_deadline, delay_line_.get_next_due_time(), poll_time_});

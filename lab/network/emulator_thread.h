@@ -44,6 +44,8 @@ class EmulatorThread {
 
   // Covers the time from begin_measurement to end_measurement. Valid after stop_thread.
   const EmulatorStatistics& get_statistics() const { return final_statistics_; }
+  // The longest time that a due timer has waited since start_thread. Valid after stop_thread.
+  Duration get_max_timer_lateness() const { return max_timer_lateness_; }
 
   // These functions are for the thread itself, or for its owner before start_thread.
   Sockets& get_sockets() { return *sockets_; }
@@ -69,6 +71,8 @@ class EmulatorThread {
 
   Platform& platform_;
   Duration poll_interval_;
+  // An earlier deadline means "at once".
+  const TimePoint start_time_ = read_clock();
   TimePoint poll_time_;
   std::unique_ptr<Sockets> sockets_;
   DelayLine delay_line_;
@@ -76,6 +80,7 @@ class EmulatorThread {
   std::vector<Datagram*> outgoing_;
   EmulatorStatistics statistics_;
   EmulatorStatistics final_statistics_;
+  Duration max_timer_lateness_{};
 
   std::mutex mutex_;
   EmulatorTotals published_totals_;

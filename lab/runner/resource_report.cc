@@ -9,16 +9,20 @@ namespace listcast::lab {
 history::Validity report_validity(std::FILE* file, const std::string& component,
                                   const std::vector<EmulatorThread*>& threads, double duration_s) {
   EmulatorStatistics total;
-  for (const EmulatorThread* thread : threads) total.add_statistics(thread->get_statistics());
+  Duration max_timer_lateness{};
+  for (const EmulatorThread* thread : threads) {
+    total.add_statistics(thread->get_statistics());
+    max_timer_lateness = std::max(max_timer_lateness, thread->get_max_timer_lateness());
+  }
   const double lateness_p99_ms = to_milliseconds(total.get_lateness(0.99));
   fmt::print(
       file,
       "{}: {} threads, {:.2f} cores, {:.0f} datagrams/s, {} dropped, lateness p50 {:.2f} ms, "
-      "p99 {:.2f} ms, p99.9 {:.2f} ms\n",
+      "p99 {:.2f} ms, p99.9 {:.2f} ms, timers at most {:.2f} s\n",
       component, threads.size(), to_seconds(total.cpu_time) / duration_s,
       total.packet_count / duration_s, total.dropped_count,
       to_milliseconds(total.get_lateness(0.5)), lateness_p99_ms,
-      to_milliseconds(total.get_lateness(0.999)));
+      to_milliseconds(total.get_lateness(0.999)), to_seconds(max_timer_lateness));
   return {component, lateness_p99_ms, total.packet_count, total.dropped_count};
 }
 

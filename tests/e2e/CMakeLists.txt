@@ -17,6 +17,8 @@ set_tests_properties(e2e.copy_count PROPERTIES RUN_SERIAL TRUE)
 set_tests_properties(e2e.browser e2e.browser_failover e2e.browser_media PROPERTIES PROCESSORS 6)
 # It has limits of 1 and 2 s on the wall clock, and a busy host stalls the browsers' encoders.
 set_tests_properties(e2e.browser_promises PROPERTIES RUN_SERIAL TRUE)
+# A gateway that lacks CPU time sheds video.
+set_tests_properties(e2e.lab_webrtc PROPERTIES RUN_SERIAL TRUE)
 # Its load grows with the number of cores.
 set_tests_properties(e2e.fault_scenarios PROPERTIES
   RUN_SERIAL TRUE SKIP_REGULAR_EXPRESSION "\n([0-9]+ passed, )?[0-9]+ skipped in")

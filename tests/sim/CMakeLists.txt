@@ -62,6 +62,7 @@ foreach(seed 1240346 3002046 3001317 1240620 3002562 3006388)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})
 endforeach()
 add_test(NAME sim.replay COMMAND listcast-sim --seed 1000 --count 12 --check-replay)
+add_test(NAME sim.gateways.replay COMMAND listcast-sim --gateways --seed 2 --count 8 --check-replay)
 
 # Each planted bug must make some seed fail with the promise that it breaks.
 function(listcast_add_planted_bug_test name expected_failure)

@@ -1,0 +1,37 @@
+# Gateways in the simulator
+
+**Problem.** The gateway's redesign changes who stores, orders and filters packets, and no deterministic test ran a gateway. On real processes, one run of
+`webrtc-faults.json` takes 20 s and fails on a busy machine.
+
+| Option | Assessment |
+|---|---|
+| A gateway and a browser as processes of the seeded simulator | It has datagram noise and the linearizability check. But it needs a second browser application, a second WebSocket emulation, and RTP in its SDK members. |
+| **The lab on simulated time, with a random scenario per seed** | The lab already has those three, and the checker's model of gateways. It needs only a `gateway::Host`. Every scenario file gains simulated time, and a failing seed also runs on real processes. |
+
+The second is about 750 lines, and a seed takes 0.65 s of CPU, against 0.4 s without gateways.
+
+## Replay
+
+OpenSSL's DTLS reads the real clock for its timers, and its own generator for keys. An ECDSA signature has 70 to 72 bytes, so even the datagrams' sizes vary.
+
+| Option | Assessment |
+|---|---|
+| Replace OpenSSL's generator and `gettimeofday` | The first is deprecated. The certificate is shared by all seeds of a process, so a seed would depend on which ran first. Not built. |
+| A virtual DTLS interface in the product | Only tests would use it. Not built. |
+| **Link another `webrtc/dtls.h` implementation** | 70 lines. The simulator covers no DTLS code, which the browser tests and the fuzzer do. |
+
+With it, 12 of 12 seeds replayed byte for byte at the first attempt.
+
+## What it lacks
+
+A gateway's work takes no time, so admission and shedding are not exercised. There are no drains, no ICE-TCP, one media thread, and no monitor, which on real
+processes withdraws some verdicts on the links of a failed gateway.
+
+## What the first 300 seeds found
+
+| Failure | Seeds | Cause |
+|---|---|---|
+| P7: loss on a browser's link that only reorders | About 40 | `ArrivalLog` never reported a packet that arrived after its range had been reported |
+| P5: gaps of 1.1 to 3.8 s | 19 of 84 with gateway faults | Mostly a gateway that is cut from its relays and still answers its browsers |
+
+None failed P1 to P4.
