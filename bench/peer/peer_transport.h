@@ -17,7 +17,6 @@ class PeerTransport : public Transport {
   bool is_ready() const override { return connections.back().is_connected(); }
   void send_packets(TimePoint now, Packets packets) override {
     for (const browser::MediaPacket& packet : packets) connections.front().send_media(now, packet);
-    connections.front().flush_packets();
   }
   void handle_datagram(TimePoint now, uint16_t /*port_number*/, const ReceivedBatch& batch,
                        MutableBytes datagram) override {

@@ -236,14 +236,14 @@ void PeerConnection::handle_datagram(TimePoint now, TimePoint arrival_time,
   if (source != server_address_ || datagram.empty()) return;
   if (webrtc::is_stun(datagram)) return handle_stun(now, source, datagram);
   activity_.first = true;
-  const ByteView plaintext = transport_.handle_datagram(datagram, server_fingerprint_);
+  webrtc::SrtpTransport::InboundBuffer buffer;
+  const ByteView plaintext = transport_.handle_datagram(datagram, server_fingerprint_, buffer);
   if (const auto content = rtp::parse_rtcp(plaintext)) {
     handle_rtcp(now, *content);
     if (const auto bit_rate = find_bit_rate(plaintext)) listener_.handle_target_bit_rate(*bit_rate);
   } else if (const auto packet = rtp::parse_packet(plaintext)) {
     handle_rtp(now, arrival_time, *packet);
   }
-  transport_.flush_batch();
 }
 
 void PeerConnection::handle_stun(TimePoint now, const SocketAddress& source, ByteView datagram) {
@@ -300,7 +300,6 @@ void PeerConnection::handle_timeout(TimePoint now) {
   if (now >= feedback_time_) send_feedback();
   if (now >= request_time_) send_requests(now);
   if (now >= report_time_) send_reports(now);
-  transport_.flush_batch();
 }
 
 TimePoint PeerConnection::get_next_deadline() const {

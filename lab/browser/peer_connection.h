@@ -63,9 +63,7 @@ class PeerConnection {
   // Returns whether anything but ICE checks has arrived, and has left, since the previous call.
   std::pair<bool, bool> take_activity() { return std::exchange(activity_, {}); }
 
-  // The packet leaves with the next handle_timeout or flush_packets.
   void send_media(TimePoint now, const MediaPacket& media);
-  void flush_packets() { transport_.flush_batch(); }
   // Ignores the datagrams of other sources than its server. Throws webrtc::DtlsError.
   void handle_datagram(TimePoint now, TimePoint arrival_time, const SocketAddress& source,
                        ByteView datagram);

@@ -1,1 +1,1 @@
-listcast_add_library(rtp listcast_base)
+listcast_add_library(rtp listcast_base absl::inlined_vector)

@@ -38,13 +38,10 @@ void append_fragments(ByteView header, ByteView data, size_t max_size, size_t fl
 
 }  // namespace
 
-ByteView remove_vp8_picture_indexes(MutableBytes payload) {
+size_t get_vp8_descriptor_size(ByteView payload) {
   ByteReader reader(payload);
-  const uint8_t descriptor = read_vp8_descriptor(reader);
-  if (!reader.is_valid()) return payload;
-  payload = payload.last(reader.get_remaining_size() + 1);
-  payload[0] = descriptor & 0x7f;
-  return payload;
+  read_vp8_descriptor(reader);
+  return reader.is_valid() ? payload.size() - reader.get_remaining_size() : 0;
 }
 
 FrameType classify_vp8_payload(ByteView payload) {

@@ -15,9 +15,8 @@ enum class FrameType : uint8_t { kUndetermined, kKeyframe, kDeltaFrame };
 
 // RFC 7741, sections 4.2 and 4.3.
 FrameType classify_vp8_payload(ByteView payload);
-// Shortens the descriptor to its first byte, and returns the new payload, which ends like the old.
-// Each simulcast layer counts its own pictures, so a decoder would take a switch for a loss.
-ByteView remove_vp8_picture_indexes(MutableBytes payload);
+// Returns 0 for a malformed payload.
+size_t get_vp8_descriptor_size(ByteView payload);
 // Returns 0 unless `payload` starts a keyframe.
 uint64_t read_vp8_pixel_count(ByteView payload);
 // RFC 6184, packetization modes 0 and 1.

@@ -1,5 +1,7 @@
 #include "rtp/frame_marker.h"
 
+#include "base/payload.h"
+
 namespace listcast::rtp {
 
 void FrameMarker::add_packet(const Packet& packet) {
@@ -13,7 +15,11 @@ void FrameMarker::add_packet(const Packet& packet) {
     }
     open_frame_timestamp_ = packet.has_marker ? std::nullopt : std::optional(packet.timestamp);
   }
-  add_to_frame(encode_packet(packet));
+  Payload datagram = Payload::allocate(get_header_size(packet) + packet.payload.size());
+  ByteWriter writer(datagram.get_mutable_bytes());
+  write_header(packet, writer);
+  writer.write_bytes(packet.payload);
+  add_to_frame(datagram.get_bytes());
 }
 
 void FrameMarker::add_to_frame(ByteView datagram) {

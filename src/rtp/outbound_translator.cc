@@ -12,28 +12,36 @@ constexpr Duration kMaxRepairDelay = 800ms;
 
 std::optional<OutboundTranslator::Datagrams> OutboundTranslator::translate_packet(
     TimePoint now, const PacketView& packet) {
+  const std::optional<Packet> media = parse_packet(packet.payload, rewriter_.get_input_ssrc());
+  const std::optional<Content> content = translate_content(now, packet, media ? &*media : nullptr);
+  if (!content) return std::nullopt;
   Datagrams datagrams;
-  if (!select_layer(now, packet)) return datagrams;
-  if (std::optional<Packet> parsed = parse_packet(packet.payload, rewriter_.get_input_ssrc())) {
-    parsed->payload_type = codec_.payload_type;
-    if (parsed->payload.empty()) {
-      rewriter_.shift_sequence(-1);
-    } else {
-      // Video that resumes within a keyframe keeps its gap, which tells the decoder.
-      if (std::exchange(awaits_keyframe_, false) &&
-          codec_.classify_payload(parsed->payload) == FrameType::kKeyframe)
-        rewriter_.close_sequence_gap();
-      datagrams.rtp = encode_packet(rewriter_.rewrite_packet(now, *parsed));
-    }
-  } else if (const std::optional<RtcpContent> content = parse_rtcp(packet.payload)) {
-    if (content->sender_report) rewriter_.add_sender_report(*content->sender_report);
-  } else {
-    return std::nullopt;
-  }
-  if (const std::optional<SenderReport> report = rewriter_.take_sender_report(now)) {
-    datagrams.rtcp = RtcpWriter(*report, canonical_name_).get_datagram();
-  }
+  if (content->media) datagrams.rtp = encode_packet(*content->media);
+  if (content->report)
+    datagrams.rtcp = RtcpWriter(*content->report, canonical_name_).get_datagram();
   return datagrams;
+}
+
+std::optional<OutboundTranslator::Content> OutboundTranslator::translate_content(
+    TimePoint now, const PacketView& packet, const Packet* media) {
+  std::optional<Content> content(std::in_place);
+  if (!select_layer(now, packet)) return content;
+  if (media == nullptr) {
+    const std::optional<RtcpContent> rtcp = parse_rtcp(packet.payload);
+    if (!rtcp) return content = std::nullopt;
+    if (rtcp->sender_report) rewriter_.add_sender_report(*rtcp->sender_report);
+  } else if (media->payload.empty()) {
+    rewriter_.shift_sequence(-1);
+  } else {
+    // Video that resumes within a keyframe keeps its gap, which tells the decoder.
+    if (std::exchange(awaits_keyframe_, false) &&
+        codec_.classify_payload(media->payload) == FrameType::kKeyframe)
+      rewriter_.close_sequence_gap();
+    content->media = rewriter_.rewrite_packet(now, *media);
+    content->media->payload_type = codec_.payload_type;
+  }
+  content->report = rewriter_.take_sender_report(now);
+  return content;
 }
 
 bool OutboundTranslator::select_layer(TimePoint now, const PacketView& packet) {

@@ -18,12 +18,21 @@ class OutboundTranslator {
     Bytes rtcp;
   };
 
+  struct Content {
+    // Points into the translated packet.
+    std::optional<Packet> media;
+    std::optional<SenderReport> report;
+  };
+
   // Players synchronize the streams that have the same `canonical_name`.
   OutboundTranslator(const Codec& codec, std::string canonical_name)
       : codec_(codec), canonical_name_(std::move(canonical_name)), rewriter_(codec.clock_rate) {}
 
   // Returns nothing if the payload is neither RTP nor RTCP.
   std::optional<Datagrams> translate_packet(TimePoint now, const PacketView& packet);
+  // The same without encoding. `media` is the parsed payload of `packet`, or null if it is no RTP.
+  std::optional<Content> translate_content(TimePoint now, const PacketView& packet,
+                                           const Packet* media);
   // Withheld video resumes at a keyframe, without a sequence gap. Anything else shows as loss.
   void handle_gap(const Gap& gap);
   // The stream continues with another track, whose video starts at a keyframe.

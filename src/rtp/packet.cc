@@ -6,11 +6,7 @@
 namespace listcast::rtp {
 namespace {
 
-constexpr uint8_t kPaddingBit = 0x20;
-constexpr uint8_t kExtensionBit = 0x10;
-constexpr uint8_t kSourceCountMask = 0x0f;
 constexpr uint8_t kMarkerBit = 0x80;
-constexpr size_t kFixedHeaderSize = 12;
 
 }  // namespace
 
@@ -30,7 +26,8 @@ std::optional<Packet> parse_packet(ByteView datagram, std::optional<uint32_t> ex
   }
   packet.payload = reader.read_remainder();
   if (!reader.is_valid() || (flags & kVersionMask) != kVersion2) return std::nullopt;
-  if (packet.ssrc != expected_ssrc && parse_rtcp(datagram)) return std::nullopt;
+  if (is_rtcp(datagram) && packet.ssrc != expected_ssrc && parse_rtcp(datagram))
+    return std::nullopt;
   if (flags & kPaddingBit) {
     if (packet.payload.empty() || packet.payload.back() > packet.payload.size()) {
       return std::nullopt;
@@ -40,19 +37,26 @@ std::optional<Packet> parse_packet(ByteView datagram, std::optional<uint32_t> ex
   return packet;
 }
 
-Bytes encode_packet(const Packet& packet) {
-  Bytes datagram(kFixedHeaderSize + packet.sources.size() + packet.extension.size() +
-                 packet.payload.size());
-  ByteWriter writer(datagram);
+size_t get_header_size(const Packet& packet) {
+  return kFixedHeaderSize + packet.sources.size() + packet.extension.size();
+}
+
+void write_header(const Packet& packet, ByteWriter& writer) {
   writer.write<uint8_t>(kVersion2 | (packet.extension.empty() ? 0 : kExtensionBit) |
                         packet.sources.size() / 4);
   writer.write<uint8_t>((packet.has_marker ? kMarkerBit : 0) | packet.payload_type);
   writer.write(htobe16(packet.sequence));
   writer.write(htobe32(packet.timestamp));
   writer.write(htobe32(packet.ssrc));
-  for (const ByteView part : {packet.sources, packet.extension, packet.payload}) {
-    writer.write_bytes(part);
-  }
+  writer.write_bytes(packet.sources);
+  writer.write_bytes(packet.extension);
+}
+
+Bytes encode_packet(const Packet& packet) {
+  Bytes datagram(get_header_size(packet) + packet.payload.size());
+  ByteWriter writer(datagram);
+  write_header(packet, writer);
+  writer.write_bytes(packet.payload);
   return datagram;
 }
 

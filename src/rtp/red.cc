@@ -13,15 +13,15 @@ constexpr uint32_t kMaxTimestampOffset = (1 << 14) - 1;
 
 }  // namespace
 
-std::vector<Packet> split_red_packet(const Packet& packet) {
+RedPackets split_red_packet(const Packet& packet) {
   ByteReader reader(packet.payload);
-  std::vector<uint32_t> headers;
+  absl::InlinedVector<uint32_t, 2> headers;
   while ((ByteReader(reader).read<uint8_t>() & kFollowBit) != 0) {
     headers.push_back(read_big_endian_32(reader));
   }
   Packet primary = packet;
   primary.payload_type = reader.read<uint8_t>();
-  std::vector<Packet> packets;
+  RedPackets packets;
   for (const uint32_t header : headers) {
     Packet& block = packets.emplace_back(packet);
     block.has_marker = false;
@@ -39,7 +39,7 @@ std::vector<Packet> split_red_packet(const Packet& packet) {
 Bytes RedEncoder::encode_payload(const Packet& packet, size_t redundant_count,
                                  size_t max_size) const {
   size_t size = 1 + packet.payload.size();
-  std::vector<const Block*> blocks;  // Oldest first
+  absl::InlinedVector<const Block*, kMaxRedundantCount> blocks;  // Oldest first
   for (const Block& block : blocks_) {
     if (blocks.size() == redundant_count ||
         static_cast<uint16_t>(packet.sequence - block.sequence) != blocks.size() + 1 ||

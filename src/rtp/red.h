@@ -1,15 +1,19 @@
 // Redundant audio (RED, RFC 2198): a packet that also carries its predecessors' payloads.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <deque>
 
 #include "rtp/packet.h"
 
 namespace listcast::rtp {
 
+using RedPackets = absl::InlinedVector<Packet, 3>;
+
 // Returns the packets in the RED payload of `packet`, oldest first, or none if it is malformed. RED
 // has no sequence numbers, so each is taken to precede the next directly.
-std::vector<Packet> split_red_packet(const Packet& packet);
+RedPackets split_red_packet(const Packet& packet);
 
 class RedEncoder {
  public:

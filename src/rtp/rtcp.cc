@@ -30,6 +30,7 @@ constexpr uint8_t kReferenceDelayBlock = 5;
 constexpr char kCanonicalNameItem = 1;
 constexpr uint32_t kRembIdentifier = 0x52454d42;
 constexpr int kRembMantissaBits = 18;
+constexpr size_t kUsualDatagramSize = 160;
 
 void read_transport_layer_feedback(uint8_t format, ByteReader& body, RtcpContent& content) {
   body.read<uint32_t>();  // The sender of the feedback
@@ -167,6 +168,7 @@ RtcpWriter& RtcpWriter::add_packet(uint8_t type, uint8_t count,
                                    std::initializer_list<uint32_t> words, ByteView tail) {
   const size_t word_count = words.size() + (tail.size() + 3) / 4;
   const size_t size = 4 * (1 + word_count);
+  if (datagram_.empty()) datagram_.reserve(kUsualDatagramSize);
   datagram_.resize(datagram_.size() + size);
   ByteWriter writer(MutableBytes(datagram_).last(size));
   writer.write<uint8_t>(kVersion2 | count);

@@ -33,6 +33,8 @@ std::optional<TransportFeedback> parse_transport_feedback(ByteView body) {
   const uint32_t reference = read_big_endian_32(reader);
   feedback.feedback_count = reference;
   Bytes symbols;
+  symbols.reserve(packet_count + 2 * kSymbolsPerChunk);
+  feedback.arrival_times.reserve(packet_count);
   while (symbols.size() < packet_count && reader.is_valid()) {
     append_symbols(read_big_endian_16(reader), symbols);
   }
@@ -53,6 +55,7 @@ Bytes encode_transport_feedback(const TransportFeedback& feedback) {
   const int64_t reference = first == times.end() ? 0 : first->value_or(0ns) / kReferenceUnit;
   std::vector<uint16_t> chunks((times.size() + kSymbolsPerChunk - 1) / kSymbolsPerChunk, 0xc000);
   Bytes deltas;
+  deltas.reserve(2 * times.size());
   Duration time = reference * kReferenceUnit;
   for (size_t index = 0; index < times.size(); ++index) {
     const std::optional<Duration> arrival_time = times[index];

@@ -6,25 +6,39 @@
 namespace listcast::webrtc {
 
 void ArrivalLog::add_packet(TimePoint arrival_time, uint16_t transport_sequence) {
-  int index = static_cast<int16_t>(transport_sequence - feedback_.base_sequence);
-  auto& times = feedback_.arrival_times;
-  if (!std::exchange(has_started_, true) || std::abs(index) >= kMaxPacketCount) {
-    feedback_.base_sequence = transport_sequence;
-    times.clear();
-    index = 0;
+  int index = static_cast<int16_t>(transport_sequence - base_sequence_);
+  if (!std::exchange(has_started_, true) ||
+      std::abs(index - static_cast<int>(counted_index_)) >= kMaxPacketCount) {
+    base_sequence_ = transport_sequence;
+    times_.clear();
+    index = report_index_ = counted_index_ = 0;
   }
   last_arrival_time_ = arrival_time;
-  if (index < 0) return loss_.add_late_arrival(transport_sequence);
-  times.resize(std::max<size_t>(times.size(), index + 1));
-  times[index] = arrival_time.time_since_epoch();
+  if (std::cmp_less(index, counted_index_)) loss_.add_late_arrival(transport_sequence);
+  if (index < 0) return;
+  if (index >= std::ssize(times_)) times_.resize(index + 1, kMissing);
+  if (times_[index] != kMissing) return;
+  times_[index] = arrival_time.time_since_epoch();
+  report_index_ = std::min<size_t>(report_index_, index);
 }
 
 rtp::TransportFeedback ArrivalLog::take_feedback() {
-  const auto& times = feedback_.arrival_times;
-  uint16_t sequence = feedback_.base_sequence;
-  for (const auto& time : times) loss_.add_result(last_arrival_time_, sequence++, !time);
-  return std::exchange(feedback_, {static_cast<uint16_t>(feedback_.base_sequence + times.size()),
-                                   static_cast<uint8_t>(feedback_.feedback_count + 1)});
+  rtp::TransportFeedback feedback{static_cast<uint16_t>(base_sequence_ + report_index_),
+                                  feedback_count_++};
+  feedback.arrival_times.reserve(times_.size() - report_index_);
+  for (size_t index = report_index_; index < times_.size(); ++index) {
+    const bool is_missing = times_[index] == kMissing;
+    feedback.arrival_times.push_back(is_missing ? std::nullopt : std::optional(times_[index]));
+    if (index >= counted_index_)
+      loss_.add_result(last_arrival_time_, base_sequence_ + index, is_missing);
+  }
+  // Only a missing packet can make a feedback start earlier.
+  const auto first_kept = std::find(
+      times_.end() - std::min<size_t>(times_.size(), kMaxPacketCount / 2), times_.end(), kMissing);
+  base_sequence_ += first_kept - times_.begin();
+  times_.erase(times_.begin(), first_kept);
+  report_index_ = counted_index_ = times_.size();
+  return feedback;
 }
 
 }  // namespace listcast::webrtc

@@ -11,16 +11,25 @@ class ArrivalLog {
   // Feedback on this many packets fits one datagram.
   static constexpr int kMaxPacketCount = 400;
 
-  // A packet that has been reported as missing is not reported again.
+  // If the packet has been reported as missing, the next feedback starts with it, as a browser's
+  // does.
   void add_packet(TimePoint arrival_time, uint16_t transport_sequence);
-  bool is_empty() const { return feedback_.arrival_times.empty(); }
-  bool is_half_full() const { return feedback_.arrival_times.size() >= kMaxPacketCount / 2; }
+  bool is_empty() const { return report_index_ == times_.size(); }
+  bool is_half_full() const { return times_.size() - counted_index_ >= kMaxPacketCount / 2; }
   rtp::TransportFeedback take_feedback();
 
   const LossCount& get_loss() const { return loss_.get_count(); }
 
  private:
-  rtp::TransportFeedback feedback_;
+  static constexpr Duration kMissing = Duration::min();
+
+  // Of consecutive packets from `base_sequence_`, including the most recently reported ones.
+  std::vector<Duration> times_;
+  uint16_t base_sequence_ = 0;
+  // The next feedback starts at the first, and `loss_` has the results before the second.
+  size_t report_index_ = 0;
+  size_t counted_index_ = 0;
+  uint8_t feedback_count_ = 0;
   bool has_started_ = false;
   TimePoint last_arrival_time_;
   LossCounter loss_;

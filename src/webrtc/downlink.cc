@@ -1,6 +1,6 @@
 #include "webrtc/downlink.h"
 
-#include <endian.h>
+#include "base/datagram_sink.h"
 
 namespace listcast::webrtc {
 namespace {
@@ -8,7 +8,6 @@ namespace {
 // IPv4, UDP and the SRTP tag.
 constexpr size_t kPacketOverhead = 44;
 constexpr size_t kMaxUnreportedCount = 8192;
-constexpr Duration kMaxBacklog = 500ms;
 constexpr Duration kBurstDuration = 2ms;
 // Outlasts most bursts of loss, and fits a browser's smallest audio buffer.
 constexpr Duration kDuplicateDelay = 10ms;
@@ -17,23 +16,48 @@ constexpr double kRedundancyRatio = 1 - congestion::kFillRatio;
 constexpr Duration kRedundancyBurstDuration = 500ms;
 constexpr double kLowLossRatio = 0.0002;
 constexpr double kHighLossRatio = 0.015;
+constexpr Duration kMaxCopyReportDelay = 1s;
+
+// Deadlines are multiples of it, so that one wakeup of a thread serves many browsers.
+using Tick = std::chrono::milliseconds;
 
 }  // namespace
 
 void Downlink::send_packet(TimePoint now, SharedPacket packet, Priority priority) {
-  if (priority == Priority::kAudio || (!pacer_ && queued_bytes_ == 0))
-    return transmit_packet(now, packet);
-  queued_bytes_ += packet->datagram.size();
+  if (priority == Priority::kAudio || (!pacer_ && queued_bytes_ == 0)) {
+    return hold_packet(now, std::move(packet), priority != Priority::kAudio,
+                       priority == Priority::kRetransmission);
+  }
+  queued_bytes_ += packet->get_size();
   queues_[priority == Priority::kVideo].push_back(std::move(packet));
 }
 
+void Downlink::send_rtcp(TimePoint now, ByteView datagram, bool is_urgent) {
+  hold_packet(now, OutgoingPacket::create_copy(OutgoingPacket::Form::kRtcp, datagram),
+              /*is_video=*/false, is_urgent);
+}
+
+void Downlink::hold_packet(TimePoint now, SharedPacket packet, bool is_video, bool is_urgent) {
+  if (pacer_ && packet->get_form() != OutgoingPacket::Form::kRtcp)
+    pacer_->consume(now, packet->get_size() + kPacketOverhead);
+  (is_video ? held_video_ : held_small_packets_).push_back(std::move(packet));
+  if (is_urgent || pacer_ || held_video_.size() >= kMaxBatchDatagramCount) {
+    flush_time_ = std::min(flush_time_, now);
+  } else if (flush_time_ == kNever) {
+    flush_time_ = std::chrono::floor<Tick>(now + hold_duration_);
+  }
+}
+
 void Downlink::discard_packets(uint32_t ssrc) {
+  const auto has_ssrc = [&](const SharedPacket& packet) { return packet->ssrc == ssrc; };
   loss_.remove_stream(ssrc);
-  std::erase_if(duplicates_, [&](const auto& entry) { return entry.second->ssrc == ssrc; });
+  std::erase_if(duplicates_, [&](const auto& entry) { return has_ssrc(entry.second); });
+  std::erase_if(held_video_, has_ssrc);
+  std::erase_if(held_small_packets_, has_ssrc);
   for (auto& queue : queues_) {
     std::erase_if(queue, [&](const SharedPacket& packet) {
-      if (packet->ssrc == ssrc) queued_bytes_ -= packet->datagram.size();
-      return packet->ssrc == ssrc;
+      if (has_ssrc(packet)) queued_bytes_ -= packet->get_size();
+      return has_ssrc(packet);
     });
   }
 }
@@ -45,17 +69,17 @@ std::vector<SharedPacket> Downlink::handle_feedback(TimePoint now,
   std::optional<Duration> delay;
   for (const std::optional<Duration>& arrival_time : feedback.arrival_times) {
     const uint16_t age = next_sequence_ - sequence++;
-    if (age > sent_packets_.size() && arrival_time) loss_.add_late_arrival(next_sequence_ - age);
+    if (age > sent_packets_.size() && arrival_time && now >= copy_end_time_)
+      loss_.add_late_arrival(next_sequence_ - age);
     if (age == 0 || age > sent_packets_.size()) continue;
     // The feedback on any older packets was lost.
-    sent_packets_.erase(sent_packets_.begin(), sent_packets_.end() - age);
+    while (sent_packets_.size() > age) sent_packets_.pop_front();
     SentPacket& sent = sent_packets_.front();
     const bool is_lost = !arrival_time;
-    sent.feedback.arrival_time = arrival_time;
-    controller_.add_packet(now, 0, sent.feedback);
-    delay = now.time_since_epoch() - sent.feedback.send_time;
+    controller_.add_packet(now, 0, {sent.send_time.time_since_epoch(), arrival_time, sent.size});
+    delay = now - sent.send_time;
     loss_.add_result(now, next_sequence_ - age, is_lost, sent.ssrc);
-    if (SharedPacket packet = sent.packet.lock()) {
+    if (SharedPacket& packet = sent.packet; packet && packet->is_shared()) {
       packet->status = is_lost ? OutgoingPacket::Status::kLost : OutgoingPacket::Status::kArrived;
       if (is_lost) lost_packets.push_back(std::move(packet));
     }
@@ -79,7 +103,7 @@ void Downlink::update_rate(TimePoint now, Duration feedback_delay) {
 }
 
 void Downlink::update_pacing_rate(TimePoint now) {
-  const std::optional<double> rate = controller_.get_rate();
+  const std::optional<double> rate = rate_ = controller_.get_rate();
   if (now >= probe_end_time_ || !rate) {
     probe_bits_per_second_ = 0;
     probe_end_time_ = kNever;
@@ -101,34 +125,32 @@ void Downlink::update_pacing_rate(TimePoint now) {
 void Downlink::handle_timeout(TimePoint now) {
   if (now >= probe_end_time_) update_pacing_rate(now);
   for (; !duplicates_.empty() && now >= duplicates_.front().first; duplicates_.pop_front()) {
-    transmit_packet(now, duplicates_.front().second);
+    hold_packet(now, std::move(duplicates_.front().second), /*is_video=*/false, /*is_urgent=*/true);
   }
   const auto can_send = [&] { return !pacer_ || pacer_->get_tokens(now) >= 0; };
   for (auto& queue : queues_) {
     for (; !queue.empty() && can_send(); queue.pop_front()) {
-      queued_bytes_ -= queue.front()->datagram.size();
-      transmit_packet(now, queue.front());
+      queued_bytes_ -= queue.front()->get_size();
+      hold_packet(now, std::move(queue.front()), /*is_video=*/true, /*is_urgent=*/true);
     }
   }
   while (probe_end_time_ != kNever && can_send()) {
-    if (const SharedPacket padding = create_padding_()) {
-      transmit_packet(now, padding);
+    if (SharedPacket padding = create_padding_()) {
+      hold_packet(now, std::move(padding), /*is_video=*/true, /*is_urgent=*/true);
     } else {
       probe_end_time_ = now;
       update_pacing_rate(now);
     }
   }
+  if (now >= flush_time_) flush_packets(now);
 }
 
 TimePoint Downlink::get_next_deadline() const {
-  const TimePoint duplicate_time = duplicates_.empty() ? kNever : duplicates_.front().first;
-  if (queued_bytes_ == 0 && probe_end_time_ == kNever) return duplicate_time;
-  return pacer_ ? std::min(duplicate_time, pacer_->get_available_time(0)) : TimePoint{};
-}
-
-bool Downlink::is_overloaded() const {
-  const std::optional<double> rate = controller_.get_rate();
-  return is_shedding_ || (rate && 8.0 * queued_bytes_ > *rate * to_seconds(kMaxBacklog));
+  const TimePoint deadline =
+      duplicates_.empty() ? flush_time_ : std::min(flush_time_, duplicates_.front().first);
+  if (queued_bytes_ == 0 && probe_end_time_ == kNever) return deadline;
+  if (!pacer_) return {};
+  return std::min(deadline, pacer_->get_available_time(0));
 }
 
 Downlink::LossLevel Downlink::get_loss_level() const {
@@ -146,23 +168,39 @@ bool Downlink::try_add_redundancy(TimePoint now, size_t size, Priority priority)
 }
 
 bool Downlink::try_add_duplicate(TimePoint now, const OutgoingPacket& packet, Priority priority) {
-  return try_add_redundancy(now, packet.datagram.size() + kPacketOverhead, priority);
+  return try_add_redundancy(now, packet.get_size() + kPacketOverhead, priority);
 }
 
-void Downlink::transmit_packet(TimePoint now, const SharedPacket& packet) {
-  const uint32_t size = packet->datagram.size() + kPacketOverhead;
-  if (packet->has_transport_sequence) {
-    ++sent_count_;
-    // The extension starts at byte 12, and its first value after a header of 1 or 2 bytes.
-    ByteWriter(MutableBytes(packet->datagram).subspan(packet->datagram[12] == 0xbe ? 17 : 18))
-        .write(htobe16(next_sequence_++));
-    sent_packets_.push_back({{now.time_since_epoch(), {}, size}, packet, packet->ssrc});
-    if (sent_packets_.size() > kMaxUnreportedCount) sent_packets_.pop_front();
+void Downlink::flush_packets(TimePoint now) {
+  flush_time_ = kNever;
+  BatchPlanner::Plan plan;
+  if (pacer_) {
+    // On a limited link, audio must not queue behind video, and padding would displace media.
+    for (const auto* packets : {&held_small_packets_, &held_video_}) {
+      for (const SharedPacket& packet : *packets) plan.push_back({packet.get()});
+    }
+  } else {
+    plan = planner_.plan_batches(held_video_, held_small_packets_);
   }
-  if (pacer_) pacer_->consume(now, size);
-  packet->send_time = now;
-  sink_(packet->datagram);
-  if (packet->duplicate) duplicates_.emplace_back(now + kDuplicateDelay, packet->duplicate);
+  for (const PaddedPacket& entry : plan) record_transmission(now, entry);
+  sink_(plan);
+  held_video_.clear();
+  held_small_packets_.clear();
+}
+
+void Downlink::record_transmission(TimePoint now, const PaddedPacket& entry) {
+  OutgoingPacket& packet = *entry.packet;
+  packet.send_time = now;
+  if (packet.duplicate) duplicates_.emplace_back(now + kDuplicateDelay, packet.duplicate);
+  if (packet.get_form() == OutgoingPacket::Form::kSrtp) copy_end_time_ = now + kMaxCopyReportDelay;
+  if (!packet.has_transport_sequence()) return;
+  ++sent_count_;
+  packet.set_transport_sequence(next_sequence_++);
+  // Only a stream's history shares a packet that needs its feedback.
+  sent_packets_.push_back(
+      {now, packet.is_shared() ? &packet : nullptr, packet.ssrc,
+       static_cast<uint32_t>(packet.get_size() + entry.padding_size + kPacketOverhead)});
+  if (sent_packets_.size() > kMaxUnreportedCount) sent_packets_.pop_front();
 }
 
 }  // namespace listcast::webrtc

@@ -6,33 +6,16 @@
 #include "base/token_bucket.h"
 #include "congestion/congestion_controller.h"
 #include "rtp/transport_feedback.h"
+#include "webrtc/batch_planner.h"
 #include "webrtc/loss_counter.h"
 
 namespace listcast::webrtc {
 
-struct OutgoingPacket {
-  enum class Status : uint8_t { kUnknown, kArrived, kLost };
-
-  Bytes datagram;
-  // Of the media packet, also for its retransmission.
-  uint32_t ssrc = 0;
-  uint16_t sequence = 0;
-  // If so, it is the first extension element of a packet without contributing sources.
-  bool has_transport_sequence = false;
-  // A packet with the same media, which follows shortly. It has its own sequence numbers, so that
-  // the feedback still shows every loss.
-  std::shared_ptr<OutgoingPacket> duplicate;
-  // kNever while it is queued.
-  TimePoint send_time = kNever;
-  Status status = Status::kUnknown;
-};
-
-using SharedPacket = std::shared_ptr<OutgoingPacket>;
-
-// Paces all RTP packets to one browser, at the rate that its transport-wide feedback allows.
+// Schedules all packets to one browser. It paces them at the rate that the transport-wide feedback
+// allows. On a link without a limit, it holds them briefly instead, and sends them in batches.
 class Downlink {
  public:
-  using Sink = std::function<void(ByteView packet)>;
+  using Sink = std::function<void(std::span<const PaddedPacket> packets)>;
   // Returns null if no stream can carry padding.
   using PaddingSource = std::function<SharedPacket()>;
 
@@ -42,14 +25,20 @@ class Downlink {
     uint64_t overload_count = 0;
   };
 
-  // Audio never waits.
+  // Audio never waits for the pacer, and a retransmission is not held.
   enum class Priority : uint8_t { kAudio, kRetransmission, kVideo };
   enum class LossLevel : uint8_t { kNone, kLow, kHigh };
+
+  // A longer hold forms hardly larger batches (journal/gateway-output-path.md).
+  static constexpr Duration kMaxHoldDuration = 4ms;
 
   Downlink(Sink sink, PaddingSource create_padding)
       : sink_(std::move(sink)), create_padding_(std::move(create_padding)) {}
 
+  // Both only queue the packet. handle_timeout sends it.
   void send_packet(TimePoint now, SharedPacket packet, Priority priority);
+  void send_rtcp(TimePoint now, ByteView datagram, bool is_urgent);
+  void set_hold_duration(Duration duration) { hold_duration_ = duration; }
   void discard_packets(uint32_t ssrc);
   // Returns the lost packets that their streams still hold.
   std::vector<SharedPacket> handle_feedback(TimePoint now, const rtp::TransportFeedback& feedback);
@@ -63,7 +52,9 @@ class Downlink {
   // In bits per second. Absent without a limit.
   std::optional<double> get_capacity() const { return controller_.get_sustained_rate(); }
   // Whether more video would be too late to be of use.
-  bool is_overloaded() const;
+  bool is_overloaded() const {
+    return is_shedding_ || (rate_ && 8.0 * queued_bytes_ > *rate_ * to_seconds(kMaxBacklog));
+  }
   Duration get_round_trip_time() const { return round_trip_time_.value_or(0ns); }
   const LossCount& get_loss() const { return loss_.get_count(); }
   uint64_t get_sent_count() const { return sent_count_; }
@@ -76,20 +67,35 @@ class Downlink {
   bool try_add_duplicate(TimePoint now, const OutgoingPacket& packet, Priority priority);
 
  private:
+  static constexpr Duration kMaxBacklog = 500ms;
+
   struct SentPacket {
-    congestion::PacketFeedback feedback;
-    std::weak_ptr<OutgoingPacket> packet;
+    TimePoint send_time;
+    // Null for audio and padding.
+    SharedPacket packet;
     uint32_t ssrc = 0;
+    uint32_t size = 0;
   };
 
-  void transmit_packet(TimePoint now, const SharedPacket& packet);
+  // Adds a packet that the pacer has passed to the next flush.
+  void hold_packet(TimePoint now, SharedPacket packet, bool is_video, bool is_urgent);
+  void flush_packets(TimePoint now);
+  void record_transmission(TimePoint now, const PaddedPacket& entry);
   void update_rate(TimePoint now, Duration feedback_delay);
   void update_pacing_rate(TimePoint now);
 
   Sink sink_;
   PaddingSource create_padding_;
-  congestion::CongestionController controller_{congestion::Side::kSender};
   bool is_shedding_ = false;
+  // As of the controller's last update, in bits per second. Absent without a limit.
+  std::optional<double> rate_;
+
+  Duration hold_duration_ = kMaxHoldDuration;
+  // kNever while both lists are empty.
+  TimePoint flush_time_ = kNever;
+  std::vector<SharedPacket> held_video_;
+  std::vector<SharedPacket> held_small_packets_;
+  BatchPlanner planner_;
 
   // Retransmissions, then video.
   std::array<std::deque<SharedPacket>, 2> queues_;
@@ -109,6 +115,9 @@ class Downlink {
   LossCounter loss_;
   uint64_t sent_count_ = 0;
   DropCounts drop_counts_;
+  // Until then, a late arrival may be the exact copy of a lost packet.
+  TimePoint copy_end_time_;
+  congestion::CongestionController controller_{congestion::Side::kSender};
 };
 
 }  // namespace listcast::webrtc

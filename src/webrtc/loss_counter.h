@@ -1,7 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
-#include <map>
 
 #include "base/time.h"
 #include "webrtc/counters.h"
@@ -32,7 +33,7 @@ class LossCounter {
   };
 
   // By SSRC.
-  std::map<uint32_t, TimePoint> first_arrival_times_;
+  absl::flat_hash_map<uint32_t, TimePoint> first_arrival_times_;
   std::deque<MissingPacket> missing_packets_;
   LossCount count_;
   double recent_ratio_ = 0;

@@ -31,7 +31,7 @@ PeerConnection::PeerConnection(LocalTransport transport, BatchSink sink, Handler
       handler_(handler),
       counters_(counters),
       transport_(std::move(sink), counters),
-      downlink_([this](ByteView packet) { transport_.send_packet(packet); },
+      downlink_([this](std::span<const PaddedPacket> packets) { transport_.send_packets(packets); },
                 [this] { return create_padding(); }) {}
 
 std::string PeerConnection::apply_offer(const Offer& offer,
@@ -71,9 +71,18 @@ std::string PeerConnection::apply_offer(const Offer& offer,
 
 void PeerConnection::confirm_answer() {
   for (auto& [source, sender] : senders_) sender.is_confirmed = true;
+  list_confirmed_streams();
+}
+
+void PeerConnection::list_confirmed_streams() {
+  confirmed_streams_.clear();
+  for (const auto& [source, sender] : senders_) {
+    if (sender.is_confirmed) confirmed_streams_.emplace_back(source, sender.stream.get());
+  }
 }
 
 void PeerConnection::update_receivers(const Offer& offer, const std::set<std::string>& mids) {
+  for (auto& [ssrc, name] : stream_names_) name.layer.reset();
   std::erase_if(receivers_, [&](const auto& entry) { return !mids.contains(entry.first); });
   for (const std::string& mid : mids) {
     const MediaSection& section = offer.get_section(mid);
@@ -110,6 +119,7 @@ void PeerConnection::update_senders(const Offer& offer,
     transport_.remove_outbound_stream(sender.stream->get_ssrc() + 1);
     return true;
   });
+  list_confirmed_streams();
   for (const auto& [source, mid] : subscriptions) {
     if (senders_.contains(source)) continue;
     last_send_ssrc_ += 2;
@@ -128,19 +138,21 @@ void PeerConnection::remove_ended_streams(const Offer& offer) {
     if (!section.formats.empty()) mids.insert(section.mid);
     ssrcs.insert(section.ssrcs.begin(), section.ssrcs.end());
   }
-  std::erase_if(stream_names_, [&](const auto& entry) { return !mids.contains(entry.second.mid); });
+  absl::erase_if(stream_names_,
+                 [&](const auto& entry) { return !mids.contains(entry.second.mid); });
   transport_.remove_inbound_streams(
       [&](uint32_t ssrc) { return !stream_names_.contains(ssrc) && !ssrcs.contains(ssrc); });
 }
 
 bool PeerConnection::handle_datagram(TimePoint now, TimePoint arrival_time, ByteView datagram) {
   now_ = now;
-  const ByteView plaintext = transport_.unprotect_datagram(datagram);
+  SrtpTransport::InboundBuffer buffer;
+  const ByteView plaintext = transport_.unprotect_datagram(datagram, buffer);
   if (plaintext.empty()) return false;
-  if (const auto content = rtp::parse_rtcp(plaintext)) {
-    handle_rtcp(*content);
-  } else if (const auto packet = rtp::parse_packet(plaintext); packet && !is_rtcp(plaintext)) {
+  if (const auto packet = is_rtcp(plaintext) ? std::nullopt : rtp::parse_packet(plaintext)) {
     handle_rtp(arrival_time, *packet);
+  } else if (const auto content = rtp::parse_rtcp(plaintext)) {
+    handle_rtcp(*content);
   } else {
     ++counters_.invalid_rtp_count;
   }
@@ -148,16 +160,21 @@ bool PeerConnection::handle_datagram(TimePoint now, TimePoint arrival_time, Byte
 }
 
 void PeerConnection::handle_rtp(TimePoint arrival_time, const rtp::Packet& packet) {
-  ByteReader sequence(
-      rtp::find_extension_element(packet.extension, extension_ids_.transport_sequence));
+  ByteReader sequence({});
+  std::string_view mid;
+  std::string_view rid;
+  rtp::for_each_extension_element(packet.extension, [&](uint8_t id, ByteView value) {
+    if (id == extension_ids_.transport_sequence) sequence = ByteReader(value);
+    if (id == extension_ids_.mid) mid = as_text(value);
+    if (id == extension_ids_.rid || id == extension_ids_.repaired_rid) rid = as_text(value);
+  });
   if (sequence.get_remaining_size() >= sizeof(uint16_t)) {
     last_received_ssrc_ = packet.ssrc;
     arrivals_.add_packet(arrival_time, rtp::read_big_endian_16(sequence));
     feedback_time_ = std::min(feedback_time_, now_ + kFeedbackInterval);
     if (arrivals_.is_half_full()) send_transport_feedback();
   }
-  learn_stream_name(packet);
-  const std::optional<LayerId> layer = find_layer(packet.ssrc);
+  const std::optional<LayerId> layer = learn_stream_name(packet.ssrc, mid, rid);
   if (layer) update_activity(*layer, packet);
   if (layer && now_ - arrival_time > kMaxAudioReadDelay &&
       layer->receiver->section.formats.front().codec->kind == TrackKind::kAudio) {
@@ -170,30 +187,28 @@ void PeerConnection::handle_rtp(TimePoint arrival_time, const rtp::Packet& packe
   }
 }
 
-void PeerConnection::learn_stream_name(const rtp::Packet& packet) {
-  StreamName& name = stream_names_[packet.ssrc];
-  const auto read_element = [&](uint8_t id, std::string& value) {
-    const ByteView element = rtp::find_extension_element(packet.extension, id);
-    if (!element.empty()) value = as_text(element);
-  };
-  read_element(extension_ids_.mid, name.mid);
-  read_element(extension_ids_.rid, name.rid);
-  read_element(extension_ids_.repaired_rid, name.rid);
-  if (!name.mid.empty()) return;
-  for (const auto& [mid, receiver] : receivers_) {
-    if (std::ranges::count(receiver.section.ssrcs, packet.ssrc) > 0) name.mid = mid;
+std::optional<PeerConnection::LayerId> PeerConnection::learn_stream_name(uint32_t ssrc,
+                                                                         std::string_view mid,
+                                                                         std::string_view rid) {
+  StreamName& name = stream_names_[ssrc];
+  if (name.layer && (mid.empty() || mid == name.mid) && (rid.empty() || rid == name.rid))
+    return name.layer;
+  if (!mid.empty()) name.mid = mid;
+  if (!rid.empty()) name.rid = rid;
+  for (const auto& [receiver_mid, receiver] : receivers_) {
+    if (name.mid.empty() && std::ranges::count(receiver.section.ssrcs, ssrc) > 0)
+      name.mid = receiver_mid;
   }
+  return name.layer = find_layer(name);
 }
 
-std::optional<PeerConnection::LayerId> PeerConnection::find_layer(uint32_t ssrc) {
-  const auto name = stream_names_.find(ssrc);
-  if (name == stream_names_.end()) return std::nullopt;
-  const auto entry = receivers_.find(name->second.mid);
+std::optional<PeerConnection::LayerId> PeerConnection::find_layer(const StreamName& name) {
+  const auto entry = receivers_.find(name.mid);
   if (entry == receivers_.end()) return std::nullopt;
   Receiver& receiver = entry->second;
   if (receiver.layers.size() == 1) return LayerId{&receiver, 0};
   const std::vector<std::string>& rids = receiver.section.rids;
-  const size_t index = std::ranges::find(rids, name->second.rid) - rids.begin();
+  const size_t index = std::ranges::find(rids, name.rid) - rids.begin();
   return index < rids.size() ? std::optional(LayerId{&receiver, index}) : std::nullopt;
 }
 
@@ -229,14 +244,17 @@ void PeerConnection::update_layer_order(LayerId layer, ByteView payload) {
 
 void PeerConnection::handle_rtcp(const rtp::RtcpContent& content) {
   if (content.sender_report) {
-    const std::optional<LayerId> layer = find_layer(content.sender_report->ssrc);
+    const auto name = stream_names_.find(content.sender_report->ssrc);
+    const auto layer = name == stream_names_.end() ? std::nullopt : find_layer(name->second);
     if (layer) layer->get_stream().handle_sender_report(now_, *content.sender_report);
   }
   // Without its round-trip time, Chromium repeats a NACK only every 100 ms.
   if (content.reference_time) {
-    transport_.send_packet(rtp::RtcpWriter(kFeedbackSsrc, kFeedbackName)
-                               .add_reference_time_reply(*content.reference_time)
-                               .get_datagram());
+    downlink_.send_rtcp(now_,
+                        rtp::RtcpWriter(kFeedbackSsrc, kFeedbackName)
+                            .add_reference_time_reply(*content.reference_time)
+                            .get_datagram(),
+                        /*is_urgent=*/true);
   }
   // The feedback also reports a loss whose NACK is lost, or that no later packet of its stream
   // reveals.
@@ -269,7 +287,6 @@ void PeerConnection::handle_timeout(TimePoint now) {
   if (now >= feedback_time_) send_transport_feedback();
   if (now >= std::min(request_time_, report_time_)) send_requests_and_reports();
   downlink_.handle_timeout(now);
-  transport_.flush_batch();
 }
 
 TimePoint PeerConnection::get_next_deadline() const {
@@ -288,12 +305,14 @@ void PeerConnection::send_requests_and_reports() {
       rtp::RtcpWriter writer(kFeedbackSsrc, kFeedbackName);
       const size_t empty_size = writer.get_datagram().size();
       stream.handle_timeout(now_, writer);
+      const bool has_request = writer.get_datagram().size() > empty_size;
       request_time_ = std::min(request_time_, stream.get_next_deadline());
       if (const std::optional<uint32_t> ssrc = stream.get_ssrc(); ssrc && is_report_due) {
         stream.add_reception_report(now_, writer);
         if (uplink_limit_) writer.add_bit_rate(*ssrc, *uplink_limit_);
       }
-      if (writer.get_datagram().size() > empty_size) transport_.send_packet(writer.get_datagram());
+      if (writer.get_datagram().size() > empty_size)
+        downlink_.send_rtcp(now_, writer.get_datagram(), has_request);
     }
   }
 }
@@ -301,9 +320,11 @@ void PeerConnection::send_requests_and_reports() {
 void PeerConnection::send_transport_feedback() {
   feedback_time_ = kNever;
   if (arrivals_.is_empty()) return;
-  transport_.send_packet(rtp::RtcpWriter(kFeedbackSsrc, kFeedbackName)
-                             .add_transport_feedback(last_received_ssrc_, arrivals_.take_feedback())
-                             .get_datagram());
+  downlink_.send_rtcp(now_,
+                      rtp::RtcpWriter(kFeedbackSsrc, kFeedbackName)
+                          .add_transport_feedback(last_received_ssrc_, arrivals_.take_feedback())
+                          .get_datagram(),
+                      /*is_urgent=*/false);
 }
 
 void PeerConnection::send_keepalive() {
@@ -342,22 +363,25 @@ void PeerConnection::announce_uplink_loss(double loss_ratio) {
 }
 
 SendStream* PeerConnection::find_ready_stream(SourceId source) {
-  const auto sender = senders_.find(source);
-  const bool is_ready = sender != senders_.end() && sender->second.is_confirmed && is_connected();
-  return is_ready ? sender->second.stream.get() : nullptr;
+  for (const auto& [candidate, stream] : confirmed_streams_) {
+    if (candidate == source) return is_connected() ? stream : nullptr;
+  }
+  return nullptr;
 }
 
-void PeerConnection::send_packet(TimePoint now, SourceId source, const PacketView& packet,
+void PeerConnection::send_packet(TimePoint now, SourceId source, const rtp::SourcePacket& packet,
                                  const rtp::Codec& codec) {
   SendStream* stream = find_ready_stream(source);
   if (stream == nullptr) return;
   if (stream->send_packet(now, packet, codec)) {
-    handler_.handle_keyframe_request(now, {source.member_id, packet.track_id});
+    handler_.handle_keyframe_request(now, {source.member_id, packet.get_view().track_id});
   }
+  if (!stream->has_notice()) return;
   if (const std::string cause = stream->take_decoding_problem(); !cause.empty())
     handler_.handle_undecodable_video(source, cause);
   if (const std::optional<rtp::SenderReport> report = stream->take_sender_report()) {
-    transport_.send_packet(rtp::RtcpWriter(*report, senders_.at(source).stream_id).get_datagram());
+    downlink_.send_rtcp(now, rtp::RtcpWriter(*report, senders_.at(source).stream_id).get_datagram(),
+                        /*is_urgent=*/false);
   }
 }
 
@@ -372,9 +396,8 @@ void PeerConnection::handle_gap(SourceId source, const Gap& gap) {
 }
 
 SharedPacket PeerConnection::create_padding() {
-  for (const auto& [source, sender] : senders_) {
-    if (!sender.is_confirmed) continue;
-    if (SharedPacket padding = sender.stream->create_padding()) return padding;
+  for (const auto& [source, stream] : confirmed_streams_) {
+    if (SharedPacket padding = stream->create_padding()) return padding;
   }
   return nullptr;
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 #include <set>
 
@@ -64,11 +66,11 @@ class PeerConnection {
 
   // Returns whether `datagram` is authentic SRTP or SRTCP.
   bool handle_datagram(TimePoint now, TimePoint arrival_time, ByteView datagram);
-  // Also sends what the other methods have queued, so call it after them.
+  // The other methods queue packets, and may advance the deadline.
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const;
 
-  // Queues an empty receiver report, which shows the browser that an idle path works.
+  // Sends an empty receiver report, which shows the browser that an idle path works.
   void send_keepalive();
   void request_keyframe(TimePoint now, const std::string& mid, size_t layer);
   // Whether the browser publishes any.
@@ -80,12 +82,12 @@ class PeerConnection {
   void announce_uplink_loss(double loss_ratio);
   const LossCount& get_uplink_loss() const { return arrivals_.get_loss(); }
 
-  // Both ignore a source without a subscription.
-  void send_packet(TimePoint now, SourceId source, const PacketView& packet,
-                   const rtp::Codec& codec);
+  // Both ignore a source without a subscription. A packet leaves with handle_timeout.
   void send_packet(TimePoint now, SourceId source, const rtp::SourcePacket& packet,
+                   const rtp::Codec& codec);
+  void send_packet(TimePoint now, SourceId source, const PacketView& packet,
                    const rtp::Codec& codec) {
-    send_packet(now, source, packet.get_view(), codec);
+    send_packet(now, source, rtp::SourcePacket(packet), codec);
   }
   void handle_gap(SourceId source, const Gap& gap);
   // See SendStream::admit_idle_keyframe_request. False without a subscription that is ready.
@@ -119,6 +121,8 @@ class PeerConnection {
   struct StreamName {
     std::string mid;
     std::string rid;
+    // The result of find_layer, until the names or the offer change.
+    std::optional<LayerId> layer;
   };
 
   void update_receivers(const Offer& offer, const std::set<std::string>& mids);
@@ -126,11 +130,14 @@ class PeerConnection {
                       const SubscriptionOptions& options);
   void handle_rtp(TimePoint arrival_time, const rtp::Packet& packet);
   void handle_rtcp(const rtp::RtcpContent& content);
-  void learn_stream_name(const rtp::Packet& packet);
-  std::optional<LayerId> find_layer(uint32_t ssrc);
+  // `mid` and `rid` are empty if the packet lacks them.
+  std::optional<LayerId> learn_stream_name(uint32_t ssrc, std::string_view mid,
+                                           std::string_view rid);
+  std::optional<LayerId> find_layer(const StreamName& name);
   void update_activity(LayerId layer, const rtp::Packet& packet);
   void update_layer_order(LayerId layer, ByteView payload);
   void remove_ended_streams(const Offer& offer);
+  void list_confirmed_streams();
   SendStream* find_ready_stream(SourceId source);
   void repair_packet(uint32_t ssrc, uint16_t sequence);
   SharedPacket create_padding();
@@ -149,9 +156,11 @@ class PeerConnection {
   std::string remote_fingerprint_;
   ExtensionIds extension_ids_;
   uint64_t answer_version_ = 0;
-  std::map<std::string, Receiver> receivers_;    // By mid
-  std::map<uint32_t, StreamName> stream_names_;  // By SSRC
+  std::map<std::string, Receiver> receivers_;               // By mid
+  absl::flat_hash_map<uint32_t, StreamName> stream_names_;  // By SSRC
   std::map<SourceId, Sender> senders_;
+  // An index of `senders_` that fits a few cache lines.
+  std::vector<std::pair<SourceId, SendStream*>> confirmed_streams_;
   uint32_t last_send_ssrc_ = 1000;
   uint32_t last_received_ssrc_ = 0;
 

@@ -33,7 +33,7 @@ ReceiveStream::ReceiveStream(const PayloadFormat& format, const ExtensionIds& ex
 }
 
 bool ReceiveStream::handle_packet(TimePoint now, rtp::Packet packet) {
-  std::vector<rtp::Packet> redundant_packets;
+  rtp::RedPackets redundant_packets;
   if (packet.payload_type == format_.red_payload_type) {
     redundant_packets = rtp::split_red_packet(packet);
     if (redundant_packets.empty()) {

@@ -115,7 +115,10 @@ void select_h264_formats(std::vector<PayloadFormat>& formats) {
     return std::pair(format.profile,
                      (read_profile_id(format.parameters) & kConstrainedBaselineFlag) == 0);
   });
-  formats.erase(std::ranges::unique(first, last, {}, &PayloadFormat::profile).begin(), last);
+  const auto has_same_profile = [](const PayloadFormat& left, const PayloadFormat& right) {
+    return left.profile == right.profile;
+  };
+  formats.erase(std::unique(first, last, has_same_profile), last);
 }
 
 std::vector<PayloadFormat> read_formats(const sdp_media_t& media) {

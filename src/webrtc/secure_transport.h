@@ -15,8 +15,9 @@ class SecureTransport : public SrtpTransport {
             context, [sink](ByteView datagram) { sink(datagram, datagram.size()); }, role) {}
 
   // Like unprotect_datagram, but also takes the handshake's datagrams. Throws DtlsError.
-  ByteView handle_datagram(ByteView datagram, std::string_view expected_fingerprint) {
-    if (datagram.empty() || !is_dtls(datagram)) return unprotect_datagram(datagram);
+  ByteView handle_datagram(ByteView datagram, std::string_view expected_fingerprint,
+                           InboundBuffer& buffer) {
+    if (datagram.empty() || !is_dtls(datagram)) return unprotect_datagram(datagram, buffer);
     if (const auto keys = dtls_.handle_datagram(datagram, expected_fingerprint)) set_keys(*keys);
     return {};
   }

@@ -15,59 +15,59 @@ constexpr int kMaxIdleRequestCount = 3;
 // Chromium sends one PLI this long after it has decoded its last frame, and none after that.
 constexpr Duration kDecodingTimeout = 3s;
 constexpr Duration kMaxDecodingDelay = 1s;
-constexpr uint8_t kPaddingBit = 0x20;
+constexpr uint8_t kVp8ExtensionBit = 0x80;
 
 }  // namespace
 
 SendStream::SendStream(const MediaSection& section, uint32_t ssrc, Downlink& downlink,
                        Counters& counters)
     : formats_(section.formats),
-      mid_(section.mid),
       extension_ids_(section.extension_ids),
       ssrc_(ssrc),
       downlink_(downlink),
       counters_(counters),
-      translator_(*formats_.front().codec, "") {}
+      translator_(*formats_.front().codec, "") {
+  if (extension_ids_.requires_two_byte_form()) base_extension_.use_two_byte_form();
+  base_extension_.add_element(extension_ids_.transport_sequence, std::array<uint8_t, 2>{});
+  base_extension_.add_element(extension_ids_.mid, as_bytes(section.mid));
+}
 
 SendStream::~SendStream() {
   downlink_.discard_packets(ssrc_);
   downlink_.discard_packets(ssrc_ + 1);
 }
 
-bool SendStream::send_packet(TimePoint now, const PacketView& packet, const rtp::Codec& codec) {
+bool SendStream::send_packet(TimePoint now, const rtp::SourcePacket& source,
+                             const rtp::Codec& codec) {
+  const PacketView& packet = source.get_view();
   idle_start_time_ = now;
   idle_request_count_ = 0;
-  const PayloadFormat* format = select_format(packet, codec);
+  const PayloadFormat* format = select_format(source.get_media(), codec);
   if (format == nullptr) return false;
   if (codec.kind == TrackKind::kVideo && !admit_video(packet)) {
     translator_.handle_gap({.track_id = packet.track_id, .reason = GapReason::kSkipped});
     return admit_keyframe_request(now);
   }
-  auto datagrams = translator_.translate_packet(now, packet);
-  if (!datagrams) {
+  auto content = translator_.translate_content(now, packet, source.get_media());
+  if (!content) {
     ++counters_.invalid_rtp_count;
     return false;
   }
   if (translator_.get_waiting_track_id() == packet.track_id) return admit_keyframe_request(now);
-  if (auto media = rtp::parse_packet(datagrams->rtp, translator_.get_ssrc())) {
-    if (codec.classify_payload == rtp::classify_vp8_payload) {
-      media->payload =
-          rtp::remove_vp8_picture_indexes(MutableBytes(datagrams->rtp).last(media->payload.size()));
-    }
+  if (content->media) {
     is_last_frame_keyframe_ = packet.flags.is_keyframe;
-    send_media(now, *media, *format);
+    send_media(now, *content->media, source.get_storage(), *format);
   }
-  if (const auto content = rtp::parse_rtcp(datagrams->rtcp); content && content->sender_report) {
-    sender_report_ = content->sender_report;
+  if (content->report) {
+    sender_report_ = content->report;
     sender_report_->ssrc = ssrc_;
   }
   return false;
 }
 
-const PayloadFormat* SendStream::select_format(const PacketView& packet, const rtp::Codec& codec) {
+const PayloadFormat* SendStream::select_format(const rtp::Packet* media, const rtp::Codec& codec) {
   rtp::H264Profile profile = rtp::H264Profile::kBaseline;
-  const auto media = codec.has_parameter_sets ? rtp::parse_packet(packet.payload) : std::nullopt;
-  if (media) {
+  if (codec.has_parameter_sets && media != nullptr) {
     if (const auto found = rtp::find_h264_profile(media->payload)) profile_ = found;
     // A delimiter that precedes the parameter sets would start its frame with another payload type.
     if (!profile_ && codec.classify_payload(media->payload) == rtp::FrameType::kUndetermined)
@@ -143,74 +143,90 @@ void SendStream::count_dropped_packet() {
   }
 }
 
-void SendStream::send_media(TimePoint now, rtp::Packet packet, const PayloadFormat& format) {
+void SendStream::send_media(TimePoint now, rtp::Packet& packet, const Payload& storage,
+                            const PayloadFormat& format) {
   if (!sequence_offset_) sequence_offset_ = rtp::kMaxSequenceStep - packet.sequence;
   packet.sequence += *sequence_offset_;
   packet.ssrc = ssrc_;
   packet.payload_type = format.payload_type;
   timestamp_ = packet.timestamp;
-  if (format.codec->kind == TrackKind::kAudio) return send_audio(now, packet, format);
-  if (packet.payload.size() <= kMaxVideoPayloadSize) return send_video(now, packet, format);
-  const std::vector<Bytes> parts =
-      format.codec->split_payload(packet.payload, kMaxVideoPayloadSize);
+  if (format.codec->kind == TrackKind::kAudio) return send_audio(now, packet, storage, format);
+  // Each simulcast layer counts its own VP8 pictures, so a decoder would take a switch for a loss.
+  // The descriptor is therefore cut to its first byte.
+  const size_t descriptor_size = format.codec->classify_payload == rtp::classify_vp8_payload
+                                     ? rtp::get_vp8_descriptor_size(packet.payload)
+                                     : 0;
+  const uint8_t descriptor = packet.payload.front() & ~kVp8ExtensionBit;
+  const ByteView prefix(&descriptor, descriptor_size > 0 ? 1 : 0);
+  packet.payload = packet.payload.subspan(descriptor_size);
+  if (prefix.size() + packet.payload.size() <= kMaxVideoPayloadSize)
+    return send_video(now, create_packet(packet, prefix, storage), format);
+  const std::vector<Bytes> parts = format.codec->split_payload(
+      Payload(prefix, packet.payload).get_bytes(), kMaxVideoPayloadSize);
   counters_.oversized_packet_count += parts.empty();
   const bool ends_frame = packet.has_marker;
   for (const Bytes& part : parts) {
     packet.payload = part;
     packet.has_marker = ends_frame && &part == &parts.back();
-    send_video(now, packet, format);
+    send_video(now, create_packet(packet, {}, {}), format);
     ++packet.sequence;
   }
   if (!parts.empty()) *sequence_offset_ += parts.size() - 1;
 }
 
-void SendStream::send_audio(TimePoint now, rtp::Packet packet, const PayloadFormat& format) {
+void SendStream::send_audio(TimePoint now, rtp::Packet& packet, const Payload& storage,
+                            const PayloadFormat& format) {
   constexpr Downlink::Priority kPriority = Downlink::Priority::kAudio;
   if (packet.payload.size() > kMaxAudioPayloadSize) {
     ++counters_.oversized_packet_count;
     return;
   }
   const Downlink::LossLevel loss_level = downlink_.get_loss_level();
-  Bytes red_payload;
   if (format.red_payload_type && loss_level != Downlink::LossLevel::kNone) {
     const size_t redundant_count = loss_level == Downlink::LossLevel::kHigh ? 2 : 1;
-    red_payload = red_encoder_.encode_payload(packet, redundant_count, kMaxVideoPayloadSize);
+    const Bytes red_payload =
+        red_encoder_.encode_payload(packet, redundant_count, kMaxVideoPayloadSize);
     red_encoder_.add_packet(packet);
     if (!red_payload.empty() &&
         downlink_.try_add_redundancy(now, red_payload.size() - packet.payload.size(), kPriority)) {
-      packet.payload_type = *format.red_payload_type;
-      packet.payload = red_payload;
+      rtp::Packet red_packet = packet;
+      red_packet.payload_type = *format.red_payload_type;
+      red_packet.payload = red_payload;
+      return downlink_.send_packet(now, create_packet(red_packet, {}, {}), kPriority);
     }
   }
-  const SharedPacket outgoing = encode_packet(packet);
+  SharedPacket outgoing = create_packet(packet, {}, storage);
   if (!format.red_payload_type && accepts_duplicates_ && loss_level != Downlink::LossLevel::kNone &&
       downlink_.try_add_duplicate(now, *outgoing, kPriority)) {
     // A jitter buffer discards the second packet of a timestamp.
     ++packet.sequence;
     ++*sequence_offset_;
-    outgoing->duplicate = encode_packet(packet);
+    outgoing->duplicate = create_packet(packet, {}, storage);
   }
-  downlink_.send_packet(now, outgoing, kPriority);
+  downlink_.send_packet(now, std::move(outgoing), kPriority);
 }
 
-void SendStream::send_video(TimePoint now, const rtp::Packet& packet, const PayloadFormat& format) {
-  const uint16_t step = packet.sequence - std::exchange(newest_sequence_, packet.sequence);
+void SendStream::send_video(TimePoint now, SharedPacket packet, const PayloadFormat& format) {
+  const uint16_t step = packet->sequence - std::exchange(newest_sequence_, packet->sequence);
   dependent_packet_count_ += dependent_packet_count_ == 0 ? 1 : step;
   consecutive_packet_count_ = step == 1 ? consecutive_packet_count_ + 1 : 1;
   unexpired_packet_count_ += step;
+  packet->needs_ciphertext = !format.rtx_payload_type;
   trim_history(now);
-  history_.push_back({encode_packet(packet), format.rtx_payload_type});
-  downlink_.send_packet(now, history_.back().packet, Downlink::Priority::kVideo);
+  history_.push_back({packet, format.rtx_payload_type});
+  downlink_.send_packet(now, std::move(packet), Downlink::Priority::kVideo);
 }
 
 void SendStream::trim_history(TimePoint now) {
   for (; !history_.empty(); history_.pop_front()) {
-    const OutgoingPacket& oldest = *history_.front().packet;
+    OutgoingPacket& oldest = *history_.front().packet;
     // Releasing it now, while it is in the cache, is much cheaper than after kHistoryDuration.
     if (oldest.status == OutgoingPacket::Status::kArrived) continue;
     if (history_.size() < kMaxHistorySize && oldest.send_time >= now - kHistoryDuration) return;
     const uint16_t age = newest_sequence_ - oldest.sequence;
     unexpired_packet_count_ = std::min<uint64_t>(unexpired_packet_count_, age);
+    // The downlink keeps the packet until its feedback, which a browser may withhold.
+    if (oldest.send_time != kNever) oldest.release_body();
   }
 }
 
@@ -231,7 +247,7 @@ void SendStream::repair_packet(TimePoint now, uint16_t sequence) {
 void SendStream::repair_last_packet(TimePoint now) {
   if (history_.empty()) return;
   const OutgoingPacket& packet = *history_.back().packet;
-  if (packet.has_transport_sequence && packet.status != OutgoingPacket::Status::kArrived &&
+  if (packet.has_transport_sequence() && packet.status != OutgoingPacket::Status::kArrived &&
       packet.send_time <= now - kIdleTimeout - downlink_.get_round_trip_time()) {
     repair_packet(now, packet.sequence);
   }
@@ -246,33 +262,15 @@ bool SendStream::retransmit_packet(TimePoint now, HistoryEntry& entry) {
         copy->status == kUnknown && copy->send_time > now - downlink_.get_round_trip_time();
     if (is_in_flight || copy->status == kArrived) return true;
   }
-  const std::optional<rtp::Packet> original = rtp::parse_packet(entry.packet->datagram, ssrc_);
-  if (!original || !entry.rtx_payload_type ||
-      entry.retransmission_count >= kMaxRetransmissionCount || downlink_.is_overloaded()) {
+  if (entry.packet->send_time == kNever) return true;
+  if (entry.retransmission_count >= kMaxRetransmissionCount || downlink_.is_overloaded())
     return false;
-  }
-  Bytes payload(sizeof(uint16_t) + original->payload.size());
-  ByteWriter writer(payload);
-  writer.write(htobe16(original->sequence));
-  writer.write_bytes(original->payload);
-  const auto encode_copy = [&, payload_type = *entry.rtx_payload_type] {
-    SharedPacket copy = encode_packet({original->has_marker,
-                                       payload_type,
-                                       ++rtx_sequence_,
-                                       original->timestamp,
-                                       ssrc_ + 1,
-                                       {},
-                                       original->extension,
-                                       payload});
-    copy->ssrc = ssrc_;
-    copy->sequence = original->sequence;
-    return copy;
-  };
-  const SharedPacket copy = encode_copy();
+  const SharedPacket copy = create_retransmission(entry);
+  if (!copy) return false;
   // A second round trip would freeze the picture.
   if (downlink_.get_loss_level() == Downlink::LossLevel::kHigh &&
       downlink_.try_add_duplicate(now, *copy, Downlink::Priority::kRetransmission)) {
-    copy->duplicate = encode_copy();
+    copy->duplicate = create_retransmission(entry);
   }
   entry.last_retransmission = copy;
   ++entry.retransmission_count;
@@ -281,30 +279,46 @@ bool SendStream::retransmit_packet(TimePoint now, HistoryEntry& entry) {
   return true;
 }
 
+SharedPacket SendStream::create_retransmission(const HistoryEntry& entry) {
+  const Bytes datagram = entry.packet->copy_datagram();
+  SharedPacket copy;
+  if (entry.packet->get_form() == OutgoingPacket::Form::kSrtp) {
+    copy = OutgoingPacket::create_copy(OutgoingPacket::Form::kSrtp, datagram);
+  } else if (auto packet = rtp::parse_packet(datagram, ssrc_); packet && entry.rtx_payload_type) {
+    // RFC 4588, section 4.
+    const auto prefix = std::bit_cast<std::array<uint8_t, 2>>(htobe16(packet->sequence));
+    packet->payload_type = *entry.rtx_payload_type;
+    packet->sequence = ++rtx_sequence_;
+    packet->ssrc = ssrc_ + 1;
+    copy = OutgoingPacket::create_rtp(*packet, prefix, {}, entry.packet->has_transport_sequence());
+  } else {
+    return nullptr;
+  }
+  copy->ssrc = ssrc_;
+  copy->sequence = entry.packet->sequence;
+  return copy;
+}
+
 SharedPacket SendStream::create_padding() {
   const std::optional<uint8_t> payload_type = formats_.front().rtx_payload_type;
   if (!payload_type || extension_ids_.transport_sequence == 0) return nullptr;
   std::array<uint8_t, UINT8_MAX> padding{};
   padding.back() = padding.size();
-  SharedPacket packet = encode_packet(
-      {false, *payload_type, ++rtx_sequence_, timestamp_, ssrc_ + 1, {}, {}, padding});
-  packet->datagram[0] |= kPaddingBit;
+  SharedPacket packet = create_packet(
+      {false, *payload_type, ++rtx_sequence_, timestamp_, ssrc_ + 1, {}, {}, padding}, {}, {});
+  packet->mark_as_padding();
   return packet;
 }
 
-SharedPacket SendStream::encode_packet(rtp::Packet packet) const {
-  rtp::ExtensionWriter extension;
-  if (extension_ids_.requires_two_byte_form()) extension.use_two_byte_form();
-  extension.add_element(extension_ids_.transport_sequence, std::array<uint8_t, 2>{});
-  export_extensions(packet.extension, extension_ids_, extension);
-  extension.add_element(extension_ids_.mid, as_bytes(mid_));
-  // A retransmission has the translated extension of its original.
-  if (packet.ssrc == ssrc_ || packet.extension.empty())
-    packet.extension = extension.get_extension();
+SharedPacket SendStream::create_packet(rtp::Packet packet, ByteView prefix,
+                                       const Payload& storage) const {
+  std::optional<rtp::ExtensionWriter> extension;
+  if (!packet.extension.empty())
+    export_extensions(packet.extension, extension_ids_, extension.emplace(base_extension_));
+  packet.extension = (extension ? *extension : base_extension_).get_extension();
   packet.sources = {};
-  return std::make_shared<OutgoingPacket>(OutgoingPacket{rtp::encode_packet(packet), packet.ssrc,
-                                                         packet.sequence,
-                                                         extension_ids_.transport_sequence != 0});
+  return OutgoingPacket::create_rtp(packet, prefix, storage,
+                                    extension_ids_.transport_sequence != 0);
 }
 
 }  // namespace listcast::webrtc

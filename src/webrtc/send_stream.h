@@ -3,6 +3,7 @@
 #include "rtp/keyframe_backoff.h"
 #include "rtp/outbound_translator.h"
 #include "rtp/red.h"
+#include "rtp/source_packet.h"
 #include "webrtc/downlink.h"
 #include "webrtc/sdp.h"
 
@@ -24,7 +25,7 @@ class SendStream {
   ~SendStream();
 
   // Returns whether the sender should now be asked for a keyframe.
-  bool send_packet(TimePoint now, const PacketView& packet, const rtp::Codec& codec);
+  bool send_packet(TimePoint now, const rtp::SourcePacket& source, const rtp::Codec& codec);
   void handle_gap(const Gap& gap) { translator_.handle_gap(gap); }
   // Retransmits a video packet or, if it cannot, drops video up to the next keyframe.
   void repair_packet(TimePoint now, uint16_t sequence);
@@ -47,6 +48,8 @@ class SendStream {
   }
   // Returns the first reason why the browser cannot play the video once, or else an empty string.
   std::string take_decoding_problem() { return std::exchange(decoding_problem_, {}); }
+  // Whether either of the last two methods has a result.
+  bool has_notice() const { return sender_report_ || !decoding_problem_.empty(); }
 
   uint32_t get_ssrc() const { return ssrc_; }
   // The layer that the browser gets.
@@ -65,23 +68,29 @@ class SendStream {
   };
 
   // Returns null if the browser has offered no format that decodes the stream.
-  const PayloadFormat* select_format(const PacketView& packet, const rtp::Codec& codec);
+  const PayloadFormat* select_format(const rtp::Packet* media, const rtp::Codec& codec);
   void report_decoding_problem(std::string cause);
   // Drops whole frames, from an overload to the next keyframe.
   bool admit_video(const PacketView& packet);
   void suspend_video(VideoState cause) { video_state_ = std::max(video_state_, cause); }
   bool needs_keyframe() const { return video_state_ != VideoState::kFlowing; }
   void count_dropped_packet();
-  void send_media(TimePoint now, rtp::Packet packet, const PayloadFormat& format);
-  void send_audio(TimePoint now, rtp::Packet packet, const PayloadFormat& format);
-  void send_video(TimePoint now, const rtp::Packet& packet, const PayloadFormat& format);
+  // `storage` holds the payload of `packet`.
+  void send_media(TimePoint now, rtp::Packet& packet, const Payload& storage,
+                  const PayloadFormat& format);
+  void send_audio(TimePoint now, rtp::Packet& packet, const Payload& storage,
+                  const PayloadFormat& format);
+  void send_video(TimePoint now, SharedPacket packet, const PayloadFormat& format);
   void trim_history(TimePoint now);
   // Returns false if the packet is beyond repair.
   bool retransmit_packet(TimePoint now, HistoryEntry& entry);
-  SharedPacket encode_packet(rtp::Packet packet) const;
+  SharedPacket create_retransmission(const HistoryEntry& entry);
+  // As OutgoingPacket::create_rtp, for a packet with the extension of a track.
+  SharedPacket create_packet(rtp::Packet packet, ByteView prefix, const Payload& storage) const;
 
   const std::vector<PayloadFormat> formats_;
-  const std::string mid_;
+  // The elements that every packet has.
+  rtp::ExtensionWriter base_extension_;
   const ExtensionIds extension_ids_;
   const uint32_t ssrc_;
   Downlink& downlink_;

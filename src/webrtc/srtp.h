@@ -1,14 +1,15 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <functional>
 #include <memory>
-#include <set>
 
-#include "base/bytes.h"
-
-struct srtp_ctx_t_;
+#include "rtp/packet.h"
 
 namespace listcast::webrtc {
+
+using rtp::is_rtcp;
 
 // AEAD_AES_128_GCM (RFC 7714), and the AES128_CM_HMAC_SHA1_80 that RFC 8827 requires.
 enum class SrtpProfile : uint8_t { kAesGcm, kAesCounterSha1 };
@@ -29,15 +30,12 @@ struct SrtpKeys {
 };
 
 // The space that protect_packet needs after a packet.
-inline constexpr size_t kMaxSrtpTrailerSize = 148;
+inline constexpr size_t kMaxSrtpTrailerSize = 20;
 
-// RFC 5761.
-inline bool is_rtcp(ByteView datagram) {
-  return datagram.size() >= 2 && datagram[1] >= 192 && datagram[1] < 224;
-}
-
-// Loads and tests the ciphers, which otherwise delays the first session. Idempotent.
+// Loads libsrtp2, which otherwise delays the first session of kAesCounterSha1. Idempotent.
 void initialize_srtp();
+
+class SrtpBackend;
 
 // Encrypts and decrypts the RTP and RTCP packets of one connection, in place.
 class SrtpSession {
@@ -46,6 +44,12 @@ class SrtpSession {
   static constexpr size_t kMaxInboundSsrcCount = 1024;
 
   explicit SrtpSession(const SrtpKeys& keys);
+  ~SrtpSession();
+
+  // What protect_packet adds.
+  size_t get_trailer_size(bool is_rtcp) const {
+    return tag_size_ + (is_rtcp ? sizeof(uint32_t) : 0);
+  }
 
   // Both return the new size, or 0 for a packet that is malformed, forged or repeated.
   size_t protect_packet(uint8_t* packet, size_t size);
@@ -57,10 +61,9 @@ class SrtpSession {
   void remove_inbound_streams(const std::function<bool(uint32_t ssrc)>& has_ended);
 
  private:
-  std::shared_ptr<srtp_ctx_t_> inbound_;
-  std::shared_ptr<srtp_ctx_t_> outbound_;
+  std::unique_ptr<SrtpBackend> backend_;
   size_t tag_size_;
-  std::set<uint32_t> inbound_ssrcs_;
+  absl::flat_hash_set<uint32_t> inbound_ssrcs_;
 };
 
 }  // namespace listcast::webrtc

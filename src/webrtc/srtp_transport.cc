@@ -1,41 +1,58 @@
 #include "webrtc/srtp_transport.h"
 
+#include "base/assert.h"
 #include "base/datagram_sink.h"
 
 namespace listcast::webrtc {
 
-ByteView SrtpTransport::unprotect_datagram(ByteView datagram) {
+ByteView SrtpTransport::unprotect_datagram(ByteView datagram, InboundBuffer& buffer) {
   size_t size = 0;
-  if (srtp_ && datagram.size() <= kMaxInboundDatagramSize) {
-    inbound_packet_.assign(datagram.begin(), datagram.end());
-    size = srtp_->unprotect_packet(inbound_packet_);
+  if (srtp_ && datagram.size() <= buffer.size()) {
+    std::ranges::copy(datagram, buffer.begin());
+    size = srtp_->unprotect_packet(MutableBytes(buffer).first(datagram.size()));
   }
   ++(size > 0 ? counters_.received_packet_count : counters_.invalid_srtp_count);
-  return ByteView(inbound_packet_).first(size);
+  return ByteView(buffer).first(size);
+}
+
+void SrtpTransport::send_packets(std::span<const PaddedPacket> packets) {
+  using enum OutgoingPacket::Form;
+  if (!srtp_) return;
+  alignas(64) std::array<uint8_t, kMaxBatchSize> batch;
+  size_t batch_size = 0;
+  size_t datagram_size = 0;
+  const auto flush_batch = [&] {
+    if (batch_size > 0) sink_({batch.data(), std::exchange(batch_size, 0)}, datagram_size);
+  };
+  for (const auto& [packet, padding_size] : packets) {
+    const bool is_protected = packet->get_form() == kSrtp;
+    const size_t plaintext_size = packet->get_size() + padding_size;
+    const size_t size =
+        plaintext_size + (is_protected ? 0 : srtp_->get_trailer_size(packet->get_form() == kRtcp));
+    LISTCAST_ASSERT(size <= batch.size());
+    if (size > datagram_size ||
+        batch_size + size > std::min(batch.size(), kMaxBatchDatagramCount * datagram_size)) {
+      flush_batch();
+    }
+    uint8_t* datagram = batch.data() + batch_size;
+    packet->write_datagram(datagram, padding_size);
+    if (!is_protected && srtp_->protect_packet(datagram, plaintext_size) != size) {
+      ++counters_.invalid_rtp_count;
+      continue;
+    }
+    if (packet->needs_ciphertext) packet->replace_by_ciphertext({datagram, size});
+    ++counters_.sent_packet_count;
+    if (batch_size == 0) datagram_size = size;
+    batch_size += size;
+    if (size < datagram_size) flush_batch();
+  }
+  flush_batch();
 }
 
 void SrtpTransport::send_packet(ByteView packet) {
-  if (!srtp_) return;
-  outbound_packet_.assign(packet.begin(), packet.end());
-  outbound_packet_.resize(packet.size() + kMaxSrtpTrailerSize);
-  const size_t size = srtp_->protect_packet(outbound_packet_.data(), packet.size());
-  if (size == 0) {
-    ++counters_.invalid_rtp_count;
-    return;
-  }
-  ++counters_.sent_packet_count;
-  if (size > datagram_size_ ||
-      batch_.size() + size > std::min(kMaxBatchSize, kMaxBatchDatagramCount * datagram_size_)) {
-    flush_batch();
-  }
-  if (batch_.empty()) datagram_size_ = size;
-  batch_.insert(batch_.end(), outbound_packet_.data(), outbound_packet_.data() + size);
-  if (size < datagram_size_) flush_batch();
-}
-
-void SrtpTransport::flush_batch() {
-  if (!batch_.empty()) sink_(batch_, datagram_size_);
-  batch_.clear();
+  using enum OutgoingPacket::Form;
+  const SharedPacket copy = OutgoingPacket::create_copy(is_rtcp(packet) ? kRtcp : kRtp, packet);
+  send_packets(std::array{PaddedPacket{copy.get()}});
 }
 
 void SrtpTransport::remove_outbound_stream(uint32_t ssrc) {

@@ -57,13 +57,22 @@ void forward_datagrams(ByteView input) {
       webrtc::parse_offer(testing::kWebRtcOffer).sections[1];
   TimePoint now{1h};
   webrtc::Counters counters;
-  webrtc::Downlink downlink([](ByteView) {}, [] { return nullptr; });
+  webrtc::Downlink downlink(
+      [](std::span<const webrtc::PaddedPacket> packets) {
+        for (const auto& [packet, padding_size] : packets) {
+          Bytes datagram(packet->get_size() + padding_size);
+          packet->write_datagram(datagram.data(), padding_size);
+          check_property(rtp::parse_packet(datagram).has_value(), "the output is valid RTP");
+        }
+      },
+      [] { return nullptr; });
   webrtc::SendStream sender(kSection, 2, downlink, counters);
   webrtc::ReceiveStream receiver(
       kSection.formats[0],
       {.audio_level = 1, .orientation = 2, .color_space = 4, .capture_time = 5},
       [&](ByteView payload, PacketFlags flags) {
-        sender.send_packet(now, {.flags = flags, .payload = payload}, *kSection.formats[0].codec);
+        sender.send_packet(now, rtp::SourcePacket({.flags = flags, .payload = payload}),
+                           *kSection.formats[0].codec);
         return true;
       });
   webrtc::ArrivalLog arrivals;

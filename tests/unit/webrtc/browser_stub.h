@@ -11,6 +11,9 @@ namespace listcast::webrtc {
 // The DTLS client and the SRTP session at the other end of a PeerConnection, without a link.
 class BrowserStub : public PeerConnection::Handler {
  public:
+  // Packets leave with the next receive_packets, unless a test sets a hold duration.
+  BrowserStub() { connection.get_downlink().set_hold_duration(0ms); }
+
   void connect(Offer offer, const char* srtp_profile = "SRTP_AEAD_AES_128_GCM") {
     offer.fingerprint = context_.get_fingerprint();
     connection.apply_offer(offer, {}, {});
@@ -90,6 +93,7 @@ class BrowserStub : public PeerConnection::Handler {
   }
 
   void store_batch(ByteView batch, size_t datagram_size) {
+    ++batch_count;
     for (ByteReader reader(batch); reader.get_remaining_size() > 0;) {
       const ByteView datagram =
           reader.read_bytes(std::min(datagram_size, reader.get_remaining_size()));
@@ -107,6 +111,7 @@ class BrowserStub : public PeerConnection::Handler {
   Counters counters;
   PeerConnection connection{{}, std::bind_front(&BrowserStub::store_batch, this), *this, counters};
   std::vector<Bytes> track_payloads;
+  size_t batch_count = 0;
   size_t last_layer = 0;
   std::vector<std::string> decoding_problems;
   Duration read_delay{};

@@ -28,15 +28,36 @@ TEST(LossCounterTest, ReorderedPacketsOfAnUplinkAreNotLost) {
   EXPECT_EQ(log.get_loss().lost_count, kExpectedLostCount);
 }
 
+TEST(LossCounterTest, LateArrivalIsReportedAgainWithItsSuccessors) {
+  ArrivalLog log;
+  log.add_packet(TimePoint(1ms), 65'534);
+  log.add_packet(TimePoint(2ms), 0);
+  EXPECT_EQ(log.take_feedback(), (rtp::TransportFeedback{65'534, 0, {1ms, std::nullopt, 2ms}}));
+  log.add_packet(TimePoint(3ms), 1);
+  EXPECT_EQ(log.take_feedback(), (rtp::TransportFeedback{1, 1, {3ms}}));
+  log.add_packet(TimePoint(4ms), 0);
+  EXPECT_TRUE(log.is_empty());
+  log.add_packet(TimePoint(5ms), 65'535);
+  EXPECT_EQ(log.take_feedback(), (rtp::TransportFeedback{65'535, 2, {5ms, 2ms, 3ms}}));
+  EXPECT_EQ(log.get_loss().packet_count, 4);
+}
+
+void send_audio(Downlink& downlink, TimePoint now, uint32_t ssrc) {
+  const Bytes extension = {0xbe, 0xde, 0, 1, 0x31, 0, 0, 0};
+  const rtp::Packet packet{.ssrc = ssrc, .extension = extension, .payload = extension};
+  downlink.set_hold_duration(0ms);
+  downlink.send_packet(now, OutgoingPacket::create_rtp(packet, {}, {}, true),
+                       Downlink::Priority::kAudio);
+  downlink.handle_timeout(now);
+}
+
 TEST(LossCounterTest, ReorderedPacketsOfADownlinkAreNotLost) {
-  Downlink downlink([](ByteView) {}, [] { return nullptr; });
+  Downlink downlink([](auto) {}, [] { return nullptr; });
   TimePoint now{1s};
   for (int group = 0; group < kGroupCount; ++group, now += kGroupInterval) {
     rtp::TransportFeedback feedback{static_cast<uint16_t>(1 + 10 * group)};
     for (int index = 0; index < 10; ++index) {
-      const OutgoingPacket packet{.datagram = Bytes(100), .has_transport_sequence = true};
-      downlink.send_packet(now, std::make_shared<OutgoingPacket>(packet),
-                           Downlink::Priority::kAudio);
+      send_audio(downlink, now, 0);
       feedback.arrival_times.emplace_back(now.time_since_epoch());
     }
     feedback.arrival_times[kLostIndex] = feedback.arrival_times[kLateIndex] = std::nullopt;
@@ -67,15 +88,12 @@ TEST(LossCounterTest, PacketsBeforeAndAfterAStreamsNegotiationAreNotLost) {
 }
 
 TEST(LossCounterTest, OnlyLossOfANegotiatedStreamRaisesTheLossLevel) {
-  Downlink downlink([](ByteView) {}, [] { return nullptr; });
+  Downlink downlink([](auto) {}, [] { return nullptr; });
   TimePoint now{1s};
   uint16_t sequence = 1;
   const auto send_packets = [&](uint32_t ssrc, bool is_missing, int count) {
     for (; count > 0; --count, now += 20ms) {
-      const OutgoingPacket packet{
-          .datagram = Bytes(100), .ssrc = ssrc, .has_transport_sequence = true};
-      downlink.send_packet(now, std::make_shared<OutgoingPacket>(packet),
-                           Downlink::Priority::kAudio);
+      send_audio(downlink, now, ssrc);
       const auto arrival_time = is_missing ? std::nullopt : std::optional(now.time_since_epoch());
       downlink.handle_feedback(now, {.base_sequence = sequence++, .arrival_times = {arrival_time}});
     }

@@ -44,7 +44,8 @@ class StreamTest : public ::testing::Test {
           rtp::encode_packet({is_last, 96, ++sequence_, timestamp_, 5, {}, {}, payload});
       if (std::cmp_less(random_.draw_below(100), upstream_loss_percent_)) continue;
       needs_keyframe_ |= sender_.send_packet(
-          now_, {.flags = {is_keyframe, is_last}, .payload = packet}, *section_.formats[0].codec);
+          now_, rtp::SourcePacket({.flags = {is_keyframe, is_last}, .payload = packet}),
+          *section_.formats[0].codec);
     }
   }
 
@@ -80,7 +81,13 @@ class StreamTest : public ::testing::Test {
   emulation::Link link_{{.delay = kDelay}, 1};
   MediaSection section_ = parse_offer(testing::kWebRtcOffer).sections[1];
   Counters counters_;
-  Downlink downlink_{std::bind_front(&StreamTest::transmit_packet, this),
+  Downlink downlink_{[this](std::span<const PaddedPacket> packets) {
+                       for (const auto& [packet, padding_size] : packets) {
+                         Bytes datagram(packet->get_size() + padding_size);
+                         packet->write_datagram(datagram.data(), padding_size);
+                         transmit_packet(datagram);
+                       }
+                     },
                      [this] { return sender_.create_padding(); }};
   SendStream sender_{section_, 10, downlink_, counters_};
   ReceiveStream receiver_{

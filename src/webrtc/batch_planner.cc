@@ -1,0 +1,104 @@
+#include "webrtc/batch_planner.h"
+
+#include "base/datagram_sink.h"
+
+namespace listcast::webrtc {
+namespace {
+
+using PacketList = absl::InlinedVector<OutgoingPacket*, 32>;
+
+// Bounds the padding of a short interval. In hundredths of a byte.
+constexpr size_t kMaxPaddingCredit = 100 * 4000;
+// Of the largest datagram, so that a planned batch fits one send.
+constexpr size_t kMaxPacketCount = kMaxBatchSize / 1400;
+
+// Relative to SRTP, which adds the same tag to every packet.
+size_t get_datagram_size(const OutgoingPacket& packet) {
+  return packet.get_size() + (packet.get_form() == OutgoingPacket::Form::kRtcp ? 4 : 0);
+}
+
+// The packets of one frame have about one size, so this brings similar sizes together.
+PacketList group_by_stream(std::span<const SharedPacket> packets) {
+  // The size of each stream's first packet, and its SSRC.
+  absl::InlinedVector<std::pair<size_t, uint32_t>, 16> streams;
+  for (const SharedPacket& packet : packets) {
+    if (std::ranges::count(streams, packet->ssrc, &std::pair<size_t, uint32_t>::second) == 0)
+      streams.emplace_back(packet->get_size(), packet->ssrc);
+  }
+  std::ranges::sort(streams, std::greater{});
+  PacketList list;
+  for (const auto& [size, ssrc] : streams) {
+    for (const SharedPacket& packet : packets) {
+      if (packet->ssrc == ssrc) list.push_back(packet.get());
+    }
+  }
+  return list;
+}
+
+}  // namespace
+
+BatchPlanner::Plan BatchPlanner::plan_batches(std::span<const SharedPacket> video_packets,
+                                              std::span<const SharedPacket> small_packets) {
+  const PacketList video_list = group_by_stream(video_packets);
+  // RTCP cannot be padded, so it is the first to end a batch of video.
+  PacketList small_list;
+  for (const bool can_be_padded : {false, true}) {
+    for (const SharedPacket& packet : small_packets) {
+      if (packet->can_be_padded() == can_be_padded) small_list.push_back(packet.get());
+    }
+  }
+  for (const PacketList* list : {&video_list, &std::as_const(small_list)}) {
+    for (const OutgoingPacket* packet : *list)
+      padding_credit_ += kMaxPaddingPercent * packet->get_size();
+  }
+
+  Plan plan;
+  std::span<OutgoingPacket* const> remaining_small(small_list);
+  for (std::span<OutgoingPacket* const> remaining(video_list); !remaining.empty();) {
+    OutgoingPacket* tail = remaining_small.empty() ? nullptr : remaining_small.front();
+    remaining = remaining.subspan(append_batch(remaining, tail, plan));
+    if (tail == nullptr && !remaining_small.empty()) remaining_small = remaining_small.subspan(1);
+  }
+  for (OutgoingPacket* no_tail = nullptr; !remaining_small.empty();)
+    remaining_small = remaining_small.subspan(append_batch(remaining_small, no_tail, plan));
+  padding_credit_ = std::min(padding_credit_, kMaxPaddingCredit);
+  return plan;
+}
+
+size_t BatchPlanner::append_batch(std::span<OutgoingPacket* const> packets, OutgoingPacket*& tail,
+                                  Plan& plan) {
+  size_t count = 0;
+  size_t total_size = 0;
+  size_t min_size = SIZE_MAX;
+  size_t max_size = 0;
+  // No packet can exceed the size of one that cannot be padded.
+  size_t size_limit = SIZE_MAX;
+  for (; count < std::min(packets.size(), kMaxPacketCount); ++count) {
+    const size_t size = get_datagram_size(*packets[count]);
+    const size_t new_max_size = std::max(max_size, size);
+    if (!packets[count]->can_be_padded()) size_limit = std::min(size_limit, size);
+    if (new_max_size > size_limit || new_max_size - std::min(min_size, size) > UINT8_MAX ||
+        100 * ((count + 1) * new_max_size - total_size - size) > padding_credit_) {
+      break;
+    }
+    total_size += size;
+    min_size = std::min(min_size, size);
+    max_size = new_max_size;
+  }
+  // The last packet of a batch needs no padding. `tail` has precedence over a shorter one of
+  // `packets`, which may start the next batch.
+  const bool has_own_tail =
+      count < packets.size() && get_datagram_size(*packets[count]) < max_size && tail == nullptr;
+  const bool uses_tail = tail != nullptr && get_datagram_size(*tail) <= max_size;
+  count += has_own_tail ? 1 : 0;
+  for (size_t index = 0; index < count; ++index) {
+    const bool is_last = index + 1 == count && !uses_tail;
+    const size_t padding_size = is_last ? 0 : max_size - get_datagram_size(*packets[index]);
+    padding_credit_ -= 100 * padding_size;
+    plan.push_back({packets[index], static_cast<uint8_t>(padding_size)});
+  }
+  if (uses_tail) plan.push_back({std::exchange(tail, nullptr)});
+  return count;
+}
+
+}  // namespace listcast::webrtc
