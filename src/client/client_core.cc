@@ -193,7 +193,7 @@ SendResult ClientCore::send(TimePoint now, std::uint8_t track_id,
 
 void ClientCore::flush(TimePoint now) {
   if (MediaSession* media_session = implementation_->find_media_session())
-    media_session->flush_sessions(now);
+    media_session->get_transport().handle_timeout(now);
 }
 
 void ClientCore::discard_queued_packets(TimePoint now) {

@@ -25,6 +25,8 @@ class Topology;
 
 namespace listcast::client {
 
+class SharedPort;
+
 struct ClientOptions {
   // Immutable, so any number of clients on any threads can share it.
   std::shared_ptr<const topology::Topology> topology;
@@ -44,6 +46,8 @@ struct ClientOptions {
   Bytes gateway_credential;
   // Whether the driver passes data messages on, and calls ClientCore::confirm_data afterwards.
   bool confirms_data = false;
+  // Only for a gateway's clients. It takes their datagrams, and sends their records.
+  std::shared_ptr<SharedPort> shared_port;
 };
 
 struct PeerStatus {

@@ -4,6 +4,7 @@
 
 #include <stdexcept>
 
+#include "base/assert.h"
 #include "client/delivery_filter.h"
 #include "client/public_types.h"
 
@@ -29,19 +30,29 @@ ClientCore::Implementation::Implementation(ClientOptions options, DatagramSink& 
     throw std::invalid_argument(
         fmt::format("site \"{}\" is not in the cluster file", *options_.site));
   }
+  if (options_.shared_port) options_.shared_port->add_client(*this);
+}
+
+ClientCore::Implementation::~Implementation() {
+  if (options_.shared_port) options_.shared_port->remove_client(*this);
 }
 
 void ClientCore::Implementation::handle_datagram(TimePoint now, const SocketAddress& source,
                                                  MutableBytes datagram, Duration read_delay) {
-  if (link::get_channel(datagram) == link::Channel::kMedia) {
-    if (close_repeater_.handle_datagram(now, source, datagram)) return;
-    events_.set_borrowed_datagram(datagram);
-    if (MediaSession* session = find_running_session())
-      session->handle_datagram(now, source, datagram, read_delay);
-    if (lingering_) events_.discard_call_events();
-    events_.set_borrowed_datagram({});
-    return;
-  }
+  LISTCAST_ASSERT(!options_.shared_port);
+  if (link::get_channel(datagram) != link::Channel::kMedia)
+    return handle_directory_datagram(now, source, datagram, read_delay);
+  if (close_repeater_.handle_datagram(now, source, datagram)) return;
+  events_.set_borrowed_datagram(datagram);
+  if (MediaSession* session = find_running_session())
+    session->get_transport().handle_datagram(now, source, datagram, read_delay);
+  events_.set_borrowed_datagram({});
+}
+
+void ClientCore::Implementation::handle_directory_datagram(TimePoint now,
+                                                           const SocketAddress& source,
+                                                           MutableBytes datagram,
+                                                           Duration read_delay) {
   for (const auto& membership : memberships_) {
     membership->directory.handle_datagram(now, source, datagram, read_delay);
   }
@@ -53,10 +64,12 @@ void ClientCore::Implementation::handle_timeout(TimePoint now) {
     for (const auto& membership : memberships_) membership->directory.handle_timeout(now);
     process_events(now);
   }
-  if (MediaSession* session = find_running_session()) session->handle_timeout(now);
-  if (lingering_ == nullptr) return;
-  events_.discard_call_events();
-  if (lingering_->is_leaving() && lingering_->media_session->announce_leave(now)) {
+  if (MediaSession* session = find_running_session()) {
+    session->handle_timeout(now);
+    if (!options_.shared_port) session->get_transport().handle_timeout(now);
+  }
+  if (lingering_ != nullptr && lingering_->is_leaving() &&
+      lingering_->media_session->announce_leave(now)) {
     lingering_ = nullptr;
     has_pending_events_ = true;
   }
@@ -66,7 +79,9 @@ TimePoint ClientCore::Implementation::get_next_deadline() const {
   if (has_pending_events_ || !events_.is_empty()) return TimePoint{};
   const MediaSession* session = find_running_session();
   if (current_ && current_->media_session->get_data_exchange().has_events()) return TimePoint{};
-  return std::min(directory_deadline_, session ? session->get_next_deadline() : kNever);
+  if (session == nullptr) return directory_deadline_;
+  return std::min({directory_deadline_, session->get_next_deadline(),
+                   options_.shared_port ? kNever : session->get_transport().get_next_deadline()});
 }
 
 MediaSession* ClientCore::Implementation::find_running_session() const {
@@ -75,6 +90,8 @@ MediaSession* ClientCore::Implementation::find_running_session() const {
 }
 
 std::optional<Event> ClientCore::Implementation::poll_event() {
+  // A media session that has ended can run for a while.
+  if (current_ == nullptr) events_.discard_call_events();
   if (events_.is_empty()) return poll_data_event();
   if (current_ == nullptr) return events_.pop_event();
   std::optional<Event> event =
@@ -99,7 +116,7 @@ RequestId ClientCore::Implementation::join(TimePoint now) {
   if (current_) {
     return track_request(*current_, current_->directory.repeat_join(now), RequestKind::kJoin);
   }
-  start_membership(std::nullopt);
+  start_membership(now, crypto::KeyPair::generate(random_), /*epoch=*/0);
   current_->join_filter = settings.source_filter;
   const membership::RequestId id = current_->directory.join(
       now, {options_.token, current_->media_session->get_public_key(),
@@ -198,7 +215,7 @@ void ClientCore::Implementation::apply_token_verdict(const std::string& token,
 void ClientCore::Implementation::set_topology(TimePoint now,
                                               std::shared_ptr<const topology::Topology> topology) {
   if (!topology) throw std::invalid_argument("topology is null");
-  if (MediaSession* session = find_running_session()) session->set_topology(now, *topology);
+  if (MediaSession* session = find_running_session()) session->set_topology(now, topology);
   options_.topology = std::move(topology);
   for (const auto& membership : memberships_) membership->directory.set_cluster(now, get_cluster());
   has_pending_events_ = true;
@@ -275,21 +292,39 @@ void ClientCore::Implementation::transfer_leave(TimePoint now, Membership& membe
   has_pending_events_ = true;
 }
 
-void ClientCore::Implementation::start_membership(
-    const std::optional<MediaSession::Resumption>& resumption) {
-  const topology::Topology& topology = *options_.topology;
-  auto membership = std::make_unique<Membership>(get_cluster(), sink_, random_);
-  membership->media_session = std::make_unique<MediaSession>(
-      MediaSession::Dependencies{settings, membership->directory, has_pending_events_, sink_,
-                                 close_repeater_, random_, events_, statistics, uplink_history_,
-                                 resumption, options_.max_direct_bits_per_second},
-      topology,
-      AttachmentOptions{topology::hash_call_name(claims.call),
-                        options_.site ? topology.find_site(*options_.site) : std::nullopt,
-                        options_.audio_duplication, options_.gateway_credential});
+void ClientCore::Implementation::start_membership(TimePoint now, const crypto::KeyPair& key_pair,
+                                                  uint64_t epoch) {
   lingering_ = nullptr;
-  if (options_.exchanges_peer_data) membership->media_session->get_peer_data().enable();
+  close_media_sessions(now);
+  events_.discard_call_events();
+  auto membership = std::make_unique<Membership>(get_cluster(), sink_, random_);
+  const MediaSession::Dependencies dependencies{settings,
+                                                membership->directory,
+                                                has_pending_events_,
+                                                sink_,
+                                                events_,
+                                                statistics,
+                                                uplink_history_,
+                                                key_pair,
+                                                epoch};
+  membership->media_session = create_media_session(dependencies, std::nullopt);
   current_ = memberships_.emplace_back(std::move(membership)).get();
+}
+
+std::unique_ptr<MediaSession> ClientCore::Implementation::create_media_session(
+    const MediaSession::Dependencies& dependencies, std::optional<CallId> call) {
+  const TransportOptions options{
+      options_.topology,
+      {topology::hash_call_name(claims.call),
+       options_.site ? options_.topology->find_site(*options_.site) : std::nullopt,
+       options_.audio_duplication, options_.gateway_credential, options_.shared_port != nullptr},
+      options_.max_direct_bits_per_second};
+  auto session = std::make_unique<MediaSession>(
+      dependencies, options_.shared_port ? options_.shared_port->acquire_transport(options, call)
+                                         : std::make_shared<CallTransport>(
+                                               options, sink_, close_repeater_, random_));
+  if (options_.exchanges_peer_data) session->get_peer_data().enable();
+  return session;
 }
 
 void ClientCore::Implementation::end_membership(TimePoint now) {
@@ -345,12 +380,17 @@ void ClientCore::Implementation::process_events(TimePoint now) {
   }
 }
 
-void ClientCore::Implementation::erase_finished_memberships(TimePoint now) {
-  std::erase_if(memberships_, [&](const std::unique_ptr<Membership>& membership) {
-    if (membership.get() == current_ || membership.get() == lingering_) return false;
-    if (membership->media_session)
+void ClientCore::Implementation::close_media_sessions(TimePoint now) {
+  for (const auto& membership : memberships_) {
+    if (membership.get() != current_ && membership.get() != lingering_ && membership->media_session)
       std::exchange(membership->media_session, {})->close_sessions(now);
-    return membership->open_requests.empty();
+  }
+}
+
+void ClientCore::Implementation::erase_finished_memberships(TimePoint now) {
+  close_media_sessions(now);
+  std::erase_if(memberships_, [&](const std::unique_ptr<Membership>& membership) {
+    return !membership->media_session && membership->open_requests.empty();
   });
   // Only an incarnation that the directory cannot know is dispensable. The last may be current_.
   for (size_t index = 0;
@@ -414,6 +454,12 @@ void ClientCore::Implementation::handle_result(TimePoint now, Membership& member
 bool ClientCore::Implementation::adopt_roster(TimePoint now) {
   const membership::DirectoryClient& directory = current_->directory;
   if (!directory.is_member() || directory.get_roster().version <= roster.version) return false;
+  const MediaSession& session = *current_->media_session;
+  if (const CallId call = directory.get_roster().call_id;
+      !current_->is_joined && (!session.get_transport().can_add_member() ||
+                               session.get_transport().get_call().value_or(call) != call)) {
+    current_->media_session = create_media_session(session.get_dependencies(), call);
+  }
   // A new incarnation starts without a limit.
   if (!std::exchange(current_->is_joined, true) && delivered_target_bit_rate_ != kUnlimitedBitRate)
     events_.push_event(TargetBitRate{kUnlimitedBitRate});

@@ -5,13 +5,15 @@
 
 #include "client/client_core.h"
 #include "client/media_session.h"
+#include "client/shared_port.h"
 
 namespace listcast::client {
 
 // The membership life cycle behind ClientCore: requests, their results, and the incarnations.
-class ClientCore::Implementation {
+class ClientCore::Implementation final : private SharedPort::Client {
  public:
   Implementation(ClientOptions options, DatagramSink& sink, Random& random);
+  ~Implementation() override;
 
   void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram,
                        Duration read_delay);
@@ -94,7 +96,14 @@ class ClientCore::Implementation {
   // Reports the leave `id` once a leave of `membership` is saved.
   void transfer_leave(TimePoint now, Membership& membership, RequestId id,
                       membership::RosterVersion min_version);
-  void start_membership(const std::optional<MediaSession::Resumption>& resumption);
+  void handle_directory_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram,
+                                 Duration read_delay) override;
+  void start_membership(TimePoint now, const crypto::KeyPair& key_pair, uint64_t epoch);
+  // `call` is absent until the join is saved.
+  std::unique_ptr<MediaSession> create_media_session(const MediaSession::Dependencies& dependencies,
+                                                     std::optional<CallId> call);
+  // Closes the media sessions that no longer run.
+  void close_media_sessions(TimePoint now);
   void end_membership(TimePoint now);
   std::optional<Event> poll_data_event();
   // Returns the media session that handles datagrams and timers, if any.

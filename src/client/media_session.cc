@@ -9,56 +9,60 @@ namespace {
 // While the call has a track that is not muted, rates and silences are checked this often.
 constexpr Duration kActiveUpdateInterval = 500ms;
 
-// Only the other members of the call ever connect to a client. The queue holds the largest
-// keyframes, so that only max_queue_delay and an overload drop video.
-constexpr link::EndpointOptions kEndpointOptions{.max_queue_size = 4 * 1024 * 1024,
-                                                 .max_session_count = 128,
-                                                 .max_handshakes_per_second = 100,
-                                                 .reports_packet_results = true,
-                                                 .shares_budget = true,
-                                                 .max_queue_delay = kMaxVideoQueueDelay};
-
 }  // namespace
 
-MediaSession::MediaSession(const Dependencies& dependencies, const topology::Topology& topology,
-                           const AttachmentOptions& options)
+MediaSession::MediaSession(const Dependencies& dependencies,
+                           std::shared_ptr<CallTransport> transport)
     : dependencies_(dependencies),
-      key_pair_(dependencies.resumption
-                    ? crypto::KeyPair::from_secret(dependencies.resumption->secret_key)
-                    : crypto::KeyPair::generate(dependencies.random)),
-      endpoint_(kEndpointOptions, *this, dependencies.sink, dependencies.random),
-      attachments_(topology, options, endpoint_, dependencies.random),
-      direct_sessions_(key_pair_, peers_, endpoint_, dependencies.sink),
-      router_(peers_, attachments_, signer_),
-      rate_controller_(endpoint_, peers_, attachments_, dependencies.max_direct_bits_per_second),
+      transport_(std::move(transport)),
+      direct_sessions_(dependencies_.key_pair, attachment, peers_, endpoint_, dependencies.sink),
+      router_(peers_, attachments_, attachment, signer_),
       sender_(dependencies.settings.tracks, peers_, router_, rate_controller_, dependencies.events,
-              dependencies.statistics, topology.get_config().relay.telemetry),
+              dependencies.statistics, attachments_.get_cluster().relay.telemetry),
       uplink_planner_(peers_, sender_, router_, rate_controller_),
-      control_(peers_, attachments_, direct_sessions_, router_, dependencies.directory,
+      control_(peers_, attachments_, attachment, direct_sessions_, router_, dependencies.directory,
                dependencies.statistics),
       receiver_(peers_, router_, dependencies.events, dependencies.statistics),
-      locator_publisher_(attachments_, peers_, dependencies.directory) {
-  endpoint_.set_close_repeater(dependencies.close_repeater);
+      locator_publisher_(attachments_, attachment, peers_, dependencies.directory) {}
+
+// The other members keep the transport, which must not call this one again.
+MediaSession::~MediaSession() {
+  if (member_ && transport_.use_count() > 1) leave_transport(transport_->get_time());
+}
+
+void MediaSession::join_transport(TimePoint now, const membership::Member& member) {
+  membership::DirectoryClient& directory = dependencies_.directory;
+  directory.set_heard_member_source([this] { return list_heard_members(); });
+  membership::Locators locators = member.locators;
+  if (dependencies_.epoch > 0) {
+    locators = {directory.get_credentials().highest_sequence, locators.relays};
+    sender_.set_first_sequence(get_first_sequence());
+    control_.set_first_version(get_first_sequence());
+    receiver_.resume_reception(get_first_sequence());
+  }
+  locator_publisher_.set_saved_locators(locators);
+  if (transport_->get_members().empty())
+    rate_controller_.restore_uplink_history(now, dependencies_.uplink_history);
+  sender_.set_started_tracks(dependencies_.settings.started_tracks);
+  initial_failover_count_ = attachments_.get_failover_count();
+  attachment = {.serial_number = transport_->allocate_serial_number(),
+                .epoch = static_cast<uint32_t>(dependencies_.epoch),
+                .id = member.id,
+                .ticket = directory.get_ticket()};
+  transport_->add_member(now, directory.get_roster().call_id, *this, peers_);
+}
+
+void MediaSession::leave_transport(TimePoint now) {
+  direct_sessions_.close_all_sessions(now);
+  transport_->remove_member(now, *this, peers_);
+  member_.reset();
 }
 
 void MediaSession::apply_roster(TimePoint now) {
   const membership::Roster& roster = dependencies_.directory.get_roster();
   const membership::Member* member = roster.find_member(dependencies_.directory.get_member_id());
   if (member == nullptr) return;
-  if (!std::exchange(member_, *member)) {
-    dependencies_.directory.set_heard_member_source([this] { return list_heard_members(); });
-    membership::Locators locators = member->locators;
-    if (dependencies_.resumption) {
-      locators = {dependencies_.directory.get_credentials().highest_sequence, locators.relays};
-      sender_.set_first_sequence(get_first_sequence());
-      control_.set_first_version(get_first_sequence());
-      receiver_.resume_reception(get_first_sequence());
-    }
-    locator_publisher_.set_saved_locators(locators);
-    rate_controller_.restore_uplink_history(now, dependencies_.uplink_history);
-    sender_.set_started_tracks(dependencies_.settings.started_tracks);
-    apply_ticket(now);
-  }
+  if (!std::exchange(member_, *member)) join_transport(now, *member);
   direct_sessions_.set_member(roster.call_id, *member);
   receiver_.set_member(member->id);
   control_.handle_roster();
@@ -88,8 +92,8 @@ void MediaSession::apply_roster(TimePoint now) {
 }
 
 void MediaSession::apply_ticket(TimePoint now) {
-  attachments_.set_ticket(now, dependencies_.directory.get_roster().call_id,
-                          dependencies_.directory.get_ticket());
+  attachment.ticket = dependencies_.directory.get_ticket();
+  attachments_.announce_ticket(now, dependencies_.directory.get_roster().call_id, attachment);
   request_update(now);
 }
 
@@ -99,8 +103,8 @@ void MediaSession::publish_new_address(TimePoint now) {
   handle_address_change(now);
 }
 
-void MediaSession::set_topology(TimePoint now, const topology::Topology& topology) {
-  attachments_.set_topology(now, topology);
+void MediaSession::set_topology(TimePoint now, std::shared_ptr<const topology::Topology> topology) {
+  transport_->set_topology(now, std::move(topology));
   if (member_) request_update(now);
 }
 
@@ -127,6 +131,7 @@ void MediaSession::announce_call_end(TimePoint now) {
   for (Peer& peer : peers_.list_peers()) remove_peer(now, peer);
   // The application may destroy the client as soon as it sees the removal.
   handle_timeout(now);
+  transport_->handle_timeout(now);
 }
 
 bool MediaSession::announce_leave(TimePoint now) {
@@ -143,7 +148,7 @@ void MediaSession::stop_media() {
 uint64_t MediaSession::send_packet(TimePoint now, uint8_t track_id, ByteView payload,
                                    PacketFlags flags) {
   attachments_.handle_outgoing_packet(now);
-  if (now >= attachments_.get_next_deadline()) update_state(now);
+  if (now >= attachments_.get_next_deadline() || attachment.pending_update) update_state(now);
   if (!sender_.is_active(now, track_id)) {
     sender_.activate_track(now, track_id);
     update_state(now);
@@ -173,15 +178,9 @@ ErrorCode MediaSession::set_repair_timeout(MemberId sender, uint8_t track_id, Du
 }
 
 void MediaSession::close_sessions(TimePoint now) {
-  if (member_) receiver_.report_loss(now, attachments_);
-  direct_sessions_.close_all_sessions(now);
-  attachments_.close_sessions(now);
-}
-
-void MediaSession::handle_datagram(TimePoint now, const SocketAddress& source,
-                                   MutableBytes datagram, Duration read_delay) {
   if (!member_) return;
-  endpoint_.handle_datagram(now, source, datagram, read_delay);
+  receiver_.report_loss(now, attachments_, attachment);
+  leave_transport(now);
 }
 
 void MediaSession::handle_timeout(TimePoint now) {
@@ -200,23 +199,17 @@ void MediaSession::handle_timeout(TimePoint now) {
     update_state(now);
   }
   if (std::exchange(has_unreported_update_, false)) report_events();
-  attachments_.send_due_keepalive(now);
   control_.handle_timeout(now, endpoint_.get_local_delay());
-  if (now >= receiver_.get_report_time()) receiver_.report_loss(now, attachments_);
-  flush_sessions(now);
-}
-
-void MediaSession::flush_sessions(TimePoint now) {
-  endpoint_.handle_timeout(now);
+  if (now >= receiver_.get_report_time()) receiver_.report_loss(now, attachments_, attachment);
 }
 
 TimePoint MediaSession::get_next_deadline() const {
+  if (!member_) return kNever;
   if (has_unreported_update_) return TimePoint{};
-  return std::min({update_time_, endpoint_.get_next_deadline(), attachments_.get_next_deadline(),
-                   attachments_.get_keepalive_deadline(), direct_sessions_.get_pinhole_deadline(),
-                   direct_sessions_.get_next_deadline(), receiver_.get_next_deadline(),
-                   receiver_.get_report_deadline(), sender_.get_next_deadline(),
-                   control_.get_next_deadline()});
+  return std::min({update_time_, attachments_.get_next_deadline(),
+                   direct_sessions_.get_pinhole_deadline(), direct_sessions_.get_next_deadline(),
+                   receiver_.get_next_deadline(), receiver_.get_report_deadline(),
+                   sender_.get_next_deadline(), control_.get_next_deadline()});
 }
 
 void MediaSession::fill_statistics(ClientStatistics& statistics) const {
@@ -245,97 +238,45 @@ std::optional<Key> MediaSession::find_handshake_key(TimePoint /*now*/, ByteView 
 }
 
 void MediaSession::handle_established(TimePoint now, link::Session& session) {
-  rate_controller_.handle_established(now, session);
   request_update(now);
-  attachments_.compare_silent_paths(now, session, now - session.get_statistics().smoothed_rtt);
-  if (session.get_tag() != kRelaySessionTag) {
-    if (const auto member = direct_sessions_.handle_established(now, session))
-      control_.handle_direct_session(now, *member);
-    return;
-  }
-  // A pause of this process can outlast the session and its NAT mapping without a failed path. The
-  // first standby to reconnect can then become the primary.
-  if (session.get_statistics().epoch > 1 && attachments_.has_reported_address(session))
-    locator_publisher_.invalidate_address();
-  attachments_.handle_established(now, session);
-  if (&session != attachments_.get_primary_session()) return;
-  for (Peer& peer : peers_.list_peers()) peer.channel.restart_retransmission(now);
+  if (const auto member = direct_sessions_.handle_established(now, session))
+    control_.handle_direct_session(now, *member);
 }
 
 void MediaSession::handle_record(TimePoint now, link::Session& session, uint8_t type,
                                  ByteView record) {
   if (DirectSessions::is_retained(session)) return;
-  if (session.get_tag() != kRelaySessionTag) {
-    Peer& peer = direct_sessions_.get_peer(session);
-    const bool is_request = type == kForwardingRequestRecord;
-    if (!is_request && type != kDirectMediaRecord) return;
-    const auto media = wire::parse_media_record(
-        is_request ? wire::kUplinkMediaRecord : wire::kDownlinkMediaRecord, record);
-    if (!media) {
-      ++dependencies_.statistics.malformed_record_count;
-    } else if (is_request) {
-      const auto packet = make_forwarded_packet(peers_, peer, *media);
-      if (packet && rate_controller_.can_forward_video(now)) {
-        router_.send_packet(now, *packet);
-        ++dependencies_.statistics.forwarded_packet_count;
-      }
-      if (std::ranges::count(media->header.receivers, member_->id, &wire::Receiver::member) > 0) {
-        receiver_.handle_signed_media(now, &peer, *media);
-      }
-    } else {
-      handle_media_record(now, peer.member.id, *media);
-    }
-  } else if (type == wire::kDownlinkMediaRecord) {
-    const auto media = wire::parse_media_record(type, record);
-    if (!media) {
-      ++dependencies_.statistics.malformed_record_count;
-      return;
-    }
-    if (&session != attachments_.get_primary_session()) attachments_.probe_idle_primary(now);
-    Peer* peer = peers_.find_peer(media->header.sender);
-    const bool is_media = media->header.media_class != wire::MediaClass::kControl;
-    // Only control messages are also sent to the third relay, which may be across a split.
-    const RelayPath* third_path =
-        is_media ? nullptr : attachments_.find_path(attachments_.get_plan().relays[2]);
-    const bool is_media_path = third_path == nullptr || third_path->find_session() != &session;
-    if (peer != nullptr && is_media_path &&
-        peer->overlay_check.handle_relayed_record(now, is_media))
-      request_update(now);
-    handle_media_record(now, media->header.sender, *media);
-  } else if (type == wire::kAttachmentStatusRecord) {
-    if (const auto status = wire::parse_attachment_status(record)) {
-      if (locator_publisher_.reveals_address_change(status->reflexive_address))
-        handle_address_change(now);
-      attachments_.handle_status(now, session, *status);
-      direct_sessions_.add_own_address(status->reflexive_address);
-    }
+  Peer& peer = direct_sessions_.get_peer(session);
+  const bool is_request = type == kForwardingRequestRecord;
+  if (!is_request && type != kDirectMediaRecord) return;
+  const auto media = wire::parse_media_record(
+      is_request ? wire::kUplinkMediaRecord : wire::kDownlinkMediaRecord, record);
+  if (!media) return handle_malformed_record();
+  if (!is_request) return handle_media_record(now, peer.member.id, *media);
+  const auto packet = make_forwarded_packet(peers_, peer, *media);
+  if (packet && rate_controller_.can_forward_video(now)) {
+    router_.send_packet(now, *packet);
+    ++dependencies_.statistics.forwarded_packet_count;
   }
+  if (std::ranges::count(media->header.receivers, attachment.id, &wire::Receiver::member) > 0)
+    receiver_.handle_signed_media(now, &peer, *media);
 }
 
 void MediaSession::handle_health_change(TimePoint now, link::Session& session) {
-  if (session.get_tag() == kRelaySessionTag) {
-    attachments_.handle_health_change(now, session);
-  } else if (!session.is_responsive() && !DirectSessions::is_retained(session)) {
+  if (!session.is_responsive() && !DirectSessions::is_retained(session))
     locator_publisher_.expedite_keepalive(now);
-  }
   request_update(now);
 }
 
 void MediaSession::handle_record_expired(TimePoint now, link::Session& session, uint8_t type,
                                          ByteView record) {
-  if (DirectSessions::is_retained(session)) return;
-  const bool is_direct = type == kDirectMediaRecord;
-  // What another relay session held has been replayed on the current one.
-  const RelayPath* media_path = attachments_.find_path(attachments_.get_plan().media_relay);
-  if (!session.is_responsive() ||
-      (!is_direct && (!media_path || &session != media_path->find_session())))
+  if (DirectSessions::is_retained(session) || type != kDirectMediaRecord ||
+      !session.is_responsive())
     return;
-  const auto media =
-      wire::parse_media_record(is_direct ? wire::kDownlinkMediaRecord : type, record);
+  const auto media = wire::parse_media_record(wire::kDownlinkMediaRecord, record);
   if (!media || media->payload.empty()) return;
   sender_.handle_dropped_packet(now, media->header,
-                                is_direct ? to_bit(direct_sessions_.get_peer(session).slot)
-                                          : peers_.find_slots(media->header.receivers));
+                                to_bit(direct_sessions_.get_peer(session).slot));
 }
 
 void MediaSession::handle_closed(TimePoint now, link::Session& session) {
@@ -343,37 +284,30 @@ void MediaSession::handle_closed(TimePoint now, link::Session& session) {
   request_update(now);
 }
 
-void MediaSession::handle_feedback(TimePoint now, link::Session& session,
-                                   const link::FeedbackSample& sample) {
-  if (DirectSessions::is_retained(session)) return;
-  if (!sample.rtt) return;
-  attachments_.compare_silent_paths(now, session, sample.outbound_send_time);
-  if (session.get_tag() == kRelaySessionTag) {
-    attachments_.handle_answer(now, session, sample);
-    if (sample.is_peer_backlogged) rate_controller_.handle_relay_backlog(now);
-  }
-}
-
-void MediaSession::handle_acknowledgements(TimePoint now, link::Session& session,
-                                           std::span<const link::PacketResult> results) {
-  if (DirectSessions::is_retained(session)) return;
-  rate_controller_.handle_acknowledgements(now, session, results);
-  if (rate_controller_.needs_allocation()) request_update(now);
-}
-
-void MediaSession::handle_arrivals(TimePoint now, link::Session& session,
-                                   std::span<const link::PacketResult> results) {
-  if (DirectSessions::is_retained(session)) return;
-  rate_controller_.handle_arrivals(now, session, results);
-  if (rate_controller_.needs_allocation()) request_update(now);
-}
-
-void MediaSession::handle_local_migration(TimePoint now, link::Session& session) {
-  if (!DirectSessions::is_retained(session)) handle_address_change(now);
-}
-
-void MediaSession::handle_peer_migration(TimePoint now, link::Session& /*session*/) {
+void MediaSession::handle_relay_established(TimePoint now, bool is_primary,
+                                            bool may_have_new_address) {
   request_update(now);
+  if (may_have_new_address) locator_publisher_.invalidate_address();
+  if (!is_primary) return;
+  for (Peer& peer : peers_.list_peers()) peer.channel.restart_retransmission(now);
+}
+
+void MediaSession::handle_reported_address(TimePoint now, const SocketAddress& address) {
+  if (locator_publisher_.reveals_address_change(address)) handle_address_change(now);
+  direct_sessions_.add_own_address(address);
+}
+
+void MediaSession::handle_relayed_media(TimePoint now, const link::Session& session,
+                                        const wire::MediaRecord& record) {
+  Peer* peer = peers_.find_peer(record.header.sender);
+  const bool is_media = record.header.media_class != wire::MediaClass::kControl;
+  // Only control messages are also sent to the third relay, which may be across a split.
+  const RelayPath* third_path =
+      is_media ? nullptr : attachments_.find_path(attachments_.get_plan().relays[2]);
+  const bool is_media_path = third_path == nullptr || third_path->find_session() != &session;
+  if (peer != nullptr && is_media_path && peer->overlay_check.handle_relayed_record(now, is_media))
+    request_update(now);
+  handle_media_record(now, record.header.sender, record);
 }
 
 void MediaSession::handle_address_change(TimePoint now) {
@@ -420,9 +354,8 @@ void MediaSession::remove_peer(TimePoint now, Peer& peer) {
 void MediaSession::update_state(TimePoint now) {
   if (!member_) return;
   const ClientSettings& settings = dependencies_.settings;
-  attachments_.follow_peers(now, peers_);
-  attachments_.set_has_tracks(now, has_track(/*includes_muted=*/true));
-  const ReplayRequest replay = attachments_.update_attachments(now);
+  const ReplayRequest replay =
+      transport_->update_attachments(now, *this, peers_, has_track(/*includes_muted=*/true));
   dependencies_.is_directory_changed |=
       locator_publisher_.update_locators(now, *member_, !has_track(/*includes_muted=*/true));
   const bool has_unmuted_track = has_track(/*includes_muted=*/false);
@@ -462,7 +395,7 @@ void MediaSession::update_state(TimePoint now) {
                                        settings.video_preferences, capacity);
   // A source's mean rate does not show that an outdated limit delays its large frames.
   downlink_demand_.is_restricted |= receiver_.has_slow_frames(now);
-  rate_controller_.set_demand(now, uplink_demand, downlink_demand_);
+  rate_controller_.set_demand(now, peers_, uplink_demand, downlink_demand_);
   sender_.replay_history(now, TrackKind::kAudio, replay.audio_start_time, ~rerouted_peers);
   sender_.replay_history(now, TrackKind::kVideo, replay.video_start_time, ~rerouted_peers);
   sender_.refresh_static_video(now, replay.video_start_time, ~rerouted_peers);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/call_transport.h"
 #include "client/control/control_plane.h"
 #include "client/control/locator_publisher.h"
 #include "client/paths/direct_sessions.h"
@@ -24,13 +25,8 @@ struct ClientSettings {
 //
 // Events only record facts and request an update. The update derives routes, allocations and the
 // state for each peer from those facts, so no transition has a code path of its own.
-class MediaSession final : private link::EndpointHandler {
+class MediaSession final : private TransportMember, private link::EndpointHandler {
  public:
-  struct Resumption {
-    Key secret_key{};
-    uint64_t epoch = 0;
-  };
-
   // All references outlive the incarnation.
   struct Dependencies {
     const ClientSettings& settings;
@@ -38,20 +34,23 @@ class MediaSession final : private link::EndpointHandler {
     // Set after each use of `directory` that may have queued an event or moved its deadline.
     bool& is_directory_changed;
     DatagramSink& sink;
-    link::CloseRepeater& close_repeater;
-    Random& random;
     EventQueue& events;
     ClientStatistics& statistics;
     UplinkHistory& uplink_history;
-    std::optional<Resumption> resumption;
-    double max_direct_bits_per_second = 0;
+    crypto::KeyPair key_pair;
+    // Above 0 for a member that has resumed.
+    uint64_t epoch = 0;
   };
 
-  MediaSession(const Dependencies& dependencies, const topology::Topology& topology,
-               const AttachmentOptions& options);
+  // It becomes a member of `transport` at the first apply_roster.
+  MediaSession(const Dependencies& dependencies, std::shared_ptr<CallTransport> transport);
+  ~MediaSession() override;
 
-  const Key& get_public_key() const { return key_pair_.public_key; }
-  const Key& get_secret_key() const { return key_pair_.secret; }
+  CallTransport& get_transport() const { return *transport_; }
+  const Dependencies& get_dependencies() const { return dependencies_; }
+
+  const Key& get_public_key() const { return dependencies_.key_pair.public_key; }
+  const Key& get_secret_key() const { return dependencies_.key_pair.secret; }
   const membership::Locators& get_locators() const { return attachments_.get_locators(); }
   const PeerTable& get_peers() const { return peers_; }
   bool can_publish() const { return member_ && member_->grants.can_publish; }
@@ -63,12 +62,11 @@ class MediaSession final : private link::EndpointHandler {
   void apply_roster(TimePoint now);
   void apply_ticket(TimePoint now);
   void apply_directory_round_trip(TimePoint now) {
-    attachments_.set_directory_round_trip(now, dependencies_.directory.get_round_trip_time());
+    transport_->set_directory_round_trip(now, *this, dependencies_.directory.get_round_trip_time());
   }
   // The directory sees this client at a new address. Without a relay, only it can tell the peers.
   void publish_new_address(TimePoint now);
-  // `topology`, like the constructor's, stays alive until the next call has returned.
-  void set_topology(TimePoint now, const topology::Topology& topology);
+  void set_topology(TimePoint now, std::shared_ptr<const topology::Topology> topology);
   // Makes `member`, or else every other member, hear this one and answer.
   void resend_state(TimePoint now, std::optional<MemberId> member = {}) {
     if (member) attachments_.note_peer_probe();
@@ -78,7 +76,7 @@ class MediaSession final : private link::EndpointHandler {
   void attach_previous_relay(TimePoint now, RelayId relay) {
     attachments_.attach_previous_relay(now, relay);
   }
-  bool is_superseded() const { return control_.is_superseded(); }
+  bool is_superseded() const { return attachment.is_superseded; }
   PeerDataExchange& get_peer_data() { return control_.get_peer_data(); }
   DataExchange& get_data_exchange() { return control_.get_data_exchange(); }
   Demand get_downlink_demand() const { return downlink_demand_; }
@@ -101,11 +99,8 @@ class MediaSession final : private link::EndpointHandler {
     endpoint_.abandon_failed_sessions(now, kRelaySessionTag);
   }
 
-  void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram,
-                       Duration read_delay);
+  // The records leave with the transport's next handle_timeout.
   void handle_timeout(TimePoint now);
-  // The part of handle_timeout that sends.
-  void flush_sessions(TimePoint now);
   TimePoint get_next_deadline() const;
 
   // Sets the fields that describe the current state and are not counted in place.
@@ -115,9 +110,27 @@ class MediaSession final : private link::EndpointHandler {
   bool is_primary_isolated() const {
     return attachments_.get_primary().get_service() == Service::kIsolated;
   }
-  uint64_t get_failover_count() const { return attachments_.get_failover_count(); }
+  uint64_t get_failover_count() const {
+    return member_ ? attachments_.get_failover_count() - initial_failover_count_ : 0;
+  }
 
  private:
+  void request_update(TimePoint now) override { update_time_ = std::min(update_time_, now); }
+  void handle_address_change(TimePoint now) override;
+  void handle_relay_established(TimePoint now, bool is_primary, bool may_have_new_address) override;
+  void handle_reported_address(TimePoint now, const SocketAddress& address) override;
+  void handle_relayed_media(TimePoint now, const link::Session& session,
+                            const wire::MediaRecord& record) override;
+  void handle_expired_media(TimePoint now, const wire::MediaRecord& record) override {
+    sender_.handle_dropped_packet(now, record.header, peers_.find_slots(record.header.receivers));
+  }
+  void handle_malformed_record() override { ++dependencies_.statistics.malformed_record_count; }
+  bool is_responder(ByteView credential) const override {
+    return direct_sessions_.is_responder(credential);
+  }
+  link::EndpointHandler& get_direct_handler() override { return *this; }
+
+  // The events of the direct sessions.
   std::optional<Key> find_handshake_key(TimePoint now, ByteView credential) override;
   void handle_established(TimePoint now, link::Session& session) override;
   void handle_record(TimePoint now, link::Session& session, uint8_t type, ByteView record) override;
@@ -125,22 +138,12 @@ class MediaSession final : private link::EndpointHandler {
   void handle_record_expired(TimePoint now, link::Session& session, uint8_t type,
                              ByteView record) override;
   void handle_closed(TimePoint now, link::Session& session) override;
-  void handle_feedback(TimePoint now, link::Session& session,
-                       const link::FeedbackSample& sample) override;
-  void handle_acknowledgements(TimePoint now, link::Session& session,
-                               std::span<const link::PacketResult> results) override;
-  void handle_arrivals(TimePoint now, link::Session& session,
-                       std::span<const link::PacketResult> results) override;
-  void handle_peer_migration(TimePoint now, link::Session& session) override;
-  void handle_local_migration(TimePoint now, link::Session& session) override;
 
-  uint64_t get_first_sequence() const {
-    return dependencies_.resumption ? dependencies_.resumption->epoch << kEpochShift : 0;
-  }
-  void handle_address_change(TimePoint now);
+  uint64_t get_first_sequence() const { return dependencies_.epoch << kEpochShift; }
+  void join_transport(TimePoint now, const membership::Member& member);
+  void leave_transport(TimePoint now);
   void handle_media_record(TimePoint now, MemberId sender, const wire::MediaRecord& record);
   void remove_peer(TimePoint now, Peer& peer);
-  void request_update(TimePoint now) { update_time_ = std::min(update_time_, now); }
   void update_state(TimePoint now);
   void follow_relay_changes(TimePoint now, Peer& peer);
   TimePoint find_last_receive_time() const;
@@ -151,17 +154,17 @@ class MediaSession final : private link::EndpointHandler {
   void report_events();
 
   const Dependencies dependencies_;
-  const crypto::KeyPair key_pair_;
-  // This member's roster entry, once the join is saved.
+  const std::shared_ptr<CallTransport> transport_;
+  // This member's roster entry, while it is a member of the transport.
   std::optional<membership::Member> member_;
 
-  const ForwardingSigner signer_{crypto::derive_key(key_pair_.secret, "listcast forwarding", {})};
+  const ForwardingSigner signer_{crypto::derive_key(get_secret_key(), "listcast forwarding", {})};
   PeerTable peers_;
-  link::Endpoint endpoint_;
-  AttachmentSet attachments_;
+  link::Endpoint& endpoint_ = transport_->get_endpoint();
+  AttachmentSet& attachments_ = transport_->get_attachments();
+  RateController& rate_controller_ = transport_->get_rate_controller();
   DirectSessions direct_sessions_;
   Router router_;
-  RateController rate_controller_;
   MediaSender sender_;
   UplinkPlanner uplink_planner_;
   ControlPlane control_;
@@ -169,6 +172,8 @@ class MediaSession final : private link::EndpointHandler {
   LocatorPublisher locator_publisher_;
 
   Demand downlink_demand_;
+  // The transport's, when this member was added.
+  uint64_t initial_failover_count_ = 0;
   TimePoint update_time_ = kNever;
   TimePoint migration_time_ = TimePoint::min();
   bool has_unreported_update_ = false;

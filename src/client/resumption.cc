@@ -124,7 +124,7 @@ void ClientCore::Implementation::resume(TimePoint now, const std::string& bytes,
       {copy_bytes(state.ticket_credential()), read_key(state.ticket_secret())},
       state.ticket_key_id(),
       static_cast<uint32_t>(epoch << kShortEpochShift)};
-  start_membership(MediaSession::Resumption{read_key(state.secret_key()), epoch});
+  start_membership(now, crypto::KeyPair::from_secret(read_key(state.secret_key())), epoch);
   last_data_id = epoch << kEpochShift;
   if (!current_->directory.resume(now, credentials)) {
     suspend(now);

@@ -37,10 +37,12 @@ Endpoint::Endpoint(const EndpointOptions& options, EndpointHandler& handler, Dat
 Endpoint::~Endpoint() = default;
 
 Session& Endpoint::connect(TimePoint now, const SocketAddress& address, ByteView credential,
-                           const Key& key, uint8_t slot, uint16_t responder_id) {
+                           const Key& key, uint8_t slot, uint16_t responder_id,
+                           bool requests_sharing) {
   Session& session = add_session(generate_session_id(slot), address, /*is_initiator=*/true);
   initiated_sessions_.push_back(&session);
   session.responder_id_ = responder_id;
+  session.permits_sharing_ = requests_sharing;
   session.set_credential(credential, key);
   session.begin_attempt(now);
   return session;
@@ -90,8 +92,9 @@ void Endpoint::transfer_sessions(TimePoint now, const std::bitset<256>& slots, E
   }
 }
 
-HandshakeParameters Endpoint::get_handshake_parameters(uint16_t responder_id) const {
-  return {options_.max_record_size, options_.reports_packet_results, responder_id};
+HandshakeParameters Endpoint::get_handshake_parameters(uint16_t responder_id,
+                                                       bool is_shared) const {
+  return {options_.max_record_size, options_.reports_packet_results, responder_id, is_shared};
 }
 
 void Endpoint::close(TimePoint now, Session& session) {
@@ -178,7 +181,8 @@ void Endpoint::dispatch_data(TimePoint now, const SocketAddress& source, Mutable
   Session* session = find_session(id);
   if (session == nullptr || session->state_ == Session::State::kConnecting) {
     ++statistics_.unknown_session_count;
-    if (session == nullptr && reset_limiter_.try_consume(now)) send_reset(source, id);
+    if (session == nullptr && options_.max_session_count > 0 && reset_limiter_.try_consume(now))
+      send_reset(source, id);
   } else if (get_datagram_type(datagram[0]) == DatagramType::kData) {
     session->handle_data(now, source, datagram);
   } else {
@@ -246,9 +250,11 @@ void Endpoint::accept_handshake(TimePoint now, const SocketAddress& source, Byte
   }
 
   const uint32_t id = responder ? generate_session_id(get_slot(request->session_id)) : 0;
+  const bool is_shared =
+      responder && responder->get_peer_parameters().is_shared && options_.accepts_shared_sessions;
   Bytes response;
   const auto result = responder ? responder->write_response(options_.channel, id, random_, response,
-                                                            get_handshake_parameters())
+                                                            get_handshake_parameters(0, is_shared))
                                 : std::nullopt;
   if (!result) {
     ++statistics_.refused_handshake_count;
@@ -260,6 +266,7 @@ void Endpoint::accept_handshake(TimePoint now, const SocketAddress& source, Byte
   session.credential_.assign(request->credential.begin(), request->credential.end());
   session.acceptance_ = std::make_unique<Session::Acceptance>(
       Session::Acceptance{request->ephemeral_key, std::move(response), now});
+  session.permits_sharing_ = is_shared;
   session.begin_epoch(*result);
   session.update_timer(now);
   pending_sessions_[get_pending_key(request->credential, request->ephemeral_key)].push_back(

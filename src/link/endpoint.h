@@ -100,7 +100,8 @@ struct EndpointOptions {
   size_t max_queue_size = 512 * 1024;
   // Replaces it, if it is larger, while a pacer limits the session. A whole frame then has to wait.
   size_t max_paced_queue_size = 0;
-  // Limits on the responder. A handshake costs it about 0.1 ms of CPU.
+  // Limits on the responder. A handshake costs it about 0.1 ms of CPU. An endpoint that accepts no
+  // session sends no reset either, so it can share a socket with others of its channel.
   size_t max_session_count = 100'000;
   double max_handshakes_per_second = 2000;
   // Turns on handle_acknowledgements and handle_arrivals. Peers then report arrival times.
@@ -117,6 +118,8 @@ struct EndpointOptions {
   // It refuses a handshake that is meant for another id, such as that of its address's former
   // owner.
   uint16_t responder_id = 0;
+  // As a responder, it grants a request for Session::is_shared.
+  bool accepts_shared_sessions = false;
 };
 
 // Dropped datagrams and other events, cumulative.
@@ -144,9 +147,10 @@ class Endpoint {
   // Opens a session that keeps itself connected, with backoff, until close(). `key` is the
   // pre-shared key, or with kServerKey the responder's public key. `credential` has at most
   // kMaxCredentialSize bytes and travels in the clear. Both ends put `slot` at kSlotOffset.
-  // Unless `responder_id` is 0, an endpoint with another one does not answer.
+  // Unless `responder_id` is 0, an endpoint with another one does not answer. See
+  // Session::is_shared for `requests_sharing`.
   Session& connect(TimePoint now, const SocketAddress& address, ByteView credential, const Key& key,
-                   uint8_t slot = 0, uint16_t responder_id = 0);
+                   uint8_t slot = 0, uint16_t responder_id = 0, bool requests_sharing = false);
 
   // Makes the initiator at `address` test its session, or repeat its handshake, without waiting for
   // its timer.
@@ -174,6 +178,10 @@ class Endpoint {
   // handler is called. Both endpoints must be idle.
   void transfer_sessions(TimePoint now, const std::bitset<256>& slots, Endpoint& target);
 
+  // Whether the header of `datagram` has the id of one of this endpoint's sessions.
+  bool has_session(ByteView datagram) const {
+    return sessions_.contains(uint32_t{ByteReader(datagram).read<DataHeader>().session_id});
+  }
   // Decrypts `datagram` in place. It has waited for `read_delay` in the socket.
   void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram,
                        Duration read_delay = {});
@@ -237,7 +245,7 @@ class Endpoint {
   bool has_stalled(TimePoint now) const {
     return stall_time_ > now - kRetryInterval || local_delay_ >= kActiveSilenceTimeout * 2 / 3;
   }
-  HandshakeParameters get_handshake_parameters(uint16_t responder_id = 0) const;
+  HandshakeParameters get_handshake_parameters(uint16_t responder_id, bool is_shared) const;
   bool has_pacing_turn(const Session& session) const {
     return paced_sessions_.empty() || paced_sessions_[0] == &session;
   }

@@ -16,7 +16,8 @@ enum ParameterId : uint8_t {
   kEndOfParameters,
   kMaxRecordSizeId,
   kRequestsArrivalTimesId,
-  kResponderId
+  kResponderId,
+  kIsSharedId
 };
 
 void write_parameters(const HandshakeParameters& parameters, ByteWriter& writer) {
@@ -24,6 +25,10 @@ void write_parameters(const HandshakeParameters& parameters, ByteWriter& writer)
   writer.write_varint(std::min(parameters.max_record_size, kMaxRecordSize));
   writer.write_varint(kRequestsArrivalTimesId);
   writer.write_varint(parameters.requests_arrival_times ? 1 : 0);
+  if (parameters.is_shared) {
+    writer.write_varint(kIsSharedId);
+    writer.write_varint(1);
+  }
   if (parameters.responder_id == 0) return;
   writer.write_varint(kResponderId);
   writer.write_varint(parameters.responder_id);
@@ -38,6 +43,7 @@ std::optional<HandshakeParameters> parse_parameters(ByteReader& reader) {
     if (id == kMaxRecordSizeId) parameters.max_record_size = value;
     if (id == kRequestsArrivalTimesId) parameters.requests_arrival_times = value != 0;
     if (id == kResponderId) parameters.responder_id = value;
+    if (id == kIsSharedId) parameters.is_shared = value != 0;
   }
   return reader.is_valid() ? std::optional(parameters) : std::nullopt;
 }

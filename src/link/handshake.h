@@ -12,6 +12,8 @@ struct HandshakeParameters {
   bool requests_arrival_times = false;
   // In a request, the only responder that may answer it, or 0 for any.
   uint16_t responder_id = 0;
+  // See Session::is_shared. A response has it only if the request has.
+  bool is_shared = false;
 };
 
 struct HandshakeResult {

@@ -114,6 +114,9 @@ class Session {
   void set_credential(ByteView credential, const Key& key);
 
   bool is_established() const { return state_ == State::kEstablished; }
+  // Whether both ends have agreed, in the latest handshake, that the session carries the records of
+  // several members (docs/protocol.md).
+  bool is_shared() const { return is_shared_; }
   // Whether the session is established and works in both directions. An active session detects a
   // failure within 150 ms, plus one round trip if it was idle. An idle one needs up to
   // idle_interval + 1 s.
@@ -286,6 +289,7 @@ class Session {
   uint32_t timer_index_ = kNotScheduled;
   State state_;
   bool is_initiator_;
+  bool is_shared_ = false;
   bool is_source_unvalidated_ = false;
   bool discovers_mtu_ = true;
   // Whether the session is in Endpoint::paced_sessions_.
@@ -321,6 +325,8 @@ class Session {
   Bytes credential_;
   Key key_{};
   uint16_t responder_id_ = 0;
+  // This end's part of is_shared.
+  bool permits_sharing_ = false;
 };
 
 }  // namespace listcast::link

@@ -20,7 +20,7 @@ void Session::begin_attempt(TimePoint send_time) {
   const EndpointOptions& options = endpoint_->options_;
   attempt_ = std::make_unique<Attempt>(
       Attempt{{options.channel, options.pattern, credential_, key_, id_, endpoint_->random_,
-               endpoint_->get_handshake_parameters(responder_id_)},
+               endpoint_->get_handshake_parameters(responder_id_, permits_sharing_)},
               TimePoint::min(),
               send_time});
   advance_timer(send_time);
@@ -81,6 +81,7 @@ void Session::begin_epoch(const HandshakeResult& result) {
   const DataHeader header{encode_first_byte(endpoint_->options_.channel, DatagramType::kData), 0,
                           result.peer_session_id};
   const EndpointOptions& options = endpoint_->options_;
+  is_shared_ = permits_sharing_ && result.peer_parameters.is_shared;
   // One gap per datagram of a full queue.
   const size_t max_gap_count = options.max_queue_size / PathMtu::kBaseMtu;
   epoch_ = std::make_unique<Epoch>(

@@ -39,6 +39,12 @@ constexpr uint64_t kSuspectReplacementOdds = 3;
 // Limits the effect of replayed reconnect datagrams.
 constexpr Duration kMinReconnectInterval = 500ms;
 
+link::EndpointOptions make_initiator_options() {
+  link::EndpointOptions options = make_endpoint_options();
+  options.max_session_count = 0;
+  return options;
+}
+
 }  // namespace
 
 ReplicaConnections::ReplicaConnections(std::shared_ptr<const cluster::ClusterConfig> cluster,
@@ -46,7 +52,7 @@ ReplicaConnections::ReplicaConnections(std::shared_ptr<const cluster::ClusterCon
     : cluster_(std::move(cluster)),
       listener_(listener),
       random_(random),
-      endpoint_(make_endpoint_options(), *this, sink, random) {}
+      endpoint_(make_initiator_options(), *this, sink, random) {}
 
 void ReplicaConnections::open_connections(TimePoint now, const std::string& call_name) {
   if (cluster_->directory_keys.empty()) return;

@@ -83,7 +83,10 @@ ByteView encode_media_header(uint8_t record_type, const MediaHeader& header,
 }
 
 std::optional<MediaRecord> parse_media_record(uint8_t record_type, ByteView record) {
-  if (record_type < kUplinkMediaRecord || record_type > kDownlinkMediaRecord) return std::nullopt;
+  if ((record_type < kUplinkMediaRecord || record_type > kDownlinkMediaRecord) &&
+      record_type != kSharedMediaRecord) {
+    return std::nullopt;
+  }
   ByteReader reader(record);
   std::optional<MediaRecord> result(std::in_place);
   MediaHeader& header = result->header;
@@ -117,26 +120,38 @@ std::optional<MediaRecord> parse_media_record(uint8_t record_type, ByteView reco
 // The parsers below ignore trailing bytes, so that a later version can append fields.
 
 Bytes encode_attachment_status(const AttachmentStatus& status) {
-  return encode_values<uint8_t>(
+  Bytes bytes = encode_values<uint8_t>(
       (status.is_draining ? kDrainingFlag : 0) | (status.is_isolated ? kIsolatedFlag : 0) |
           (status.is_starting ? kStartingFlag : 0) | (status.is_busy ? kBusyFlag : 0) |
           (status.accepts_loss_reports ? kLossReportFlag : 0),
       status.reflexive_address.ip, status.reflexive_address.port, status.load_percent,
       status.move_to);
+  if (status.displaced_members.empty()) return bytes;
+  const size_t offset = bytes.size();
+  bytes.resize(offset + sizeof(uint16_t) +
+               status.displaced_members.size() * sizeof(DisplacedMember));
+  ByteWriter writer(MutableBytes(bytes).subspan(offset));
+  write_list(writer, status.displaced_members);
+  return bytes;
 }
 
 std::optional<AttachmentStatus> parse_attachment_status(ByteView record) {
   ByteReader reader(record);
   const auto flags = reader.read<uint8_t>();
-  const AttachmentStatus status{(flags & kDrainingFlag) != 0,
-                                (flags & kIsolatedFlag) != 0,
-                                {reader.read<std::array<uint8_t, 16>>(), reader.read<uint16_t>()},
-                                (flags & kStartingFlag) != 0,
-                                reader.read<uint8_t>(),
-                                reader.read<RelayId>(),
-                                (flags & kBusyFlag) != 0,
-                                (flags & kLossReportFlag) != 0};
-  return reader.is_valid() ? std::optional(status) : std::nullopt;
+  AttachmentStatus status{(flags & kDrainingFlag) != 0,
+                          (flags & kIsolatedFlag) != 0,
+                          {reader.read<std::array<uint8_t, 16>>(), reader.read<uint16_t>()},
+                          (flags & kStartingFlag) != 0,
+                          reader.read<uint8_t>(),
+                          reader.read<RelayId>(),
+                          (flags & kBusyFlag) != 0,
+                          (flags & kLossReportFlag) != 0};
+  if (!reader.is_valid()) return std::nullopt;
+  if (reader.get_remaining_size() >= sizeof(uint16_t) &&
+      !read_list(reader, status.displaced_members)) {
+    return std::nullopt;
+  }
+  return status;
 }
 
 Bytes encode_downlink_control(const DownlinkControl& control) {
@@ -180,6 +195,34 @@ std::optional<TicketRenewal> parse_ticket_renewal(ByteView record) {
   const ByteView credential = reader.read_remainder();
   if (credential.empty()) return std::nullopt;
   return TicketRenewal{{credential.begin(), credential.end()}, secret};
+}
+
+Bytes encode_member_list(const MemberList& members) {
+  Bytes bytes{static_cast<uint8_t>(members.size())};
+  for (const auto& [member, epoch, ticket] : members) {
+    const Bytes fields =
+        encode_values(member, epoch, ticket.secret, static_cast<uint8_t>(ticket.credential.size()));
+    bytes.insert(bytes.end(), fields.begin(), fields.end());
+    bytes.insert(bytes.end(), ticket.credential.begin(), ticket.credential.end());
+  }
+  return bytes;
+}
+
+std::optional<MemberList> parse_member_list(ByteView record) {
+  ByteReader reader(record);
+  const size_t count = reader.read<uint8_t>();
+  if (count > kMaxSharedMemberCount) return std::nullopt;
+  MemberList members;
+  while (members.size() < count) {
+    ListedMember entry{reader.read<MemberId>(), reader.read<uint32_t>()};
+    entry.ticket.secret = reader.read<Key>();
+    const ByteView credential = reader.read_bytes(reader.read<uint8_t>());
+    entry.ticket.credential.assign(credential.begin(), credential.end());
+    if (std::ranges::count(members, entry.member, &ListedMember::member) > 0) return std::nullopt;
+    members.push_back(std::move(entry));
+  }
+  if (!reader.is_valid()) return std::nullopt;
+  return members;
 }
 
 Bytes encode_assignment(const Assignment& assignment) {

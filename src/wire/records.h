@@ -24,6 +24,9 @@ inline constexpr uint8_t kPlacementRecord = 16;          // Relay to relay
 inline constexpr uint8_t kAssignmentRecord = 17;         // Client to relay
 inline constexpr uint8_t kGatewayCredentialRecord = 18;  // Gateway to relay
 inline constexpr uint8_t kLossReportRecord = 19;         // Client to relay
+// Only on a shared session, which has neither uplink nor downlink media records.
+inline constexpr uint8_t kSharedMediaRecord = 20;  // Both directions
+inline constexpr uint8_t kMemberListRecord = 21;   // Gateway to relay
 
 inline constexpr size_t kMaxReceiverCount = kMaxCallSize - 1;
 // The opaque payload: 2,048 bytes of application data and the SDK's end-to-end header.
@@ -35,6 +38,8 @@ inline constexpr uint8_t kMaxWeight = 20;
 // Audio and control from this weight on have no priority in a relay: 4,096 copies per second.
 inline constexpr uint8_t kHeavyWeight = 13;
 inline constexpr size_t kMaxDeniedSenderCount = 256;
+// A member that leaves stays attached for a moment, beside its successor.
+inline constexpr size_t kMaxSharedMemberCount = 2 * kMaxCallSize;
 
 // Control and audio overtake video in every queue, and video is shed first.
 enum class MediaClass : uint8_t { kControl, kAudio, kVideo };
@@ -64,17 +69,17 @@ class ReceiverList {
   uint8_t size_ = 0;
 };
 
-// The union of the three media headers. Each record type carries only the fields marked for it.
+// The union of the four media headers. Each record type carries only the fields marked for it.
 struct MediaHeader {
   MediaClass media_class = MediaClass::kControl;
   // A telemetry probe: it follows its track's path, and the egress relay consumes it.
   bool is_probe = false;
   TrackId track{};
-  MemberId sender{};       // Transit, downlink
+  MemberId sender{};       // Transit, downlink, shared
   CallId call{};           // Transit
   uint8_t hop_limit = 0;   // Transit: relay-to-relay hops left
   Duration held_time{};    // Transit: how long earlier relays may have held the packet
-  ReceiverList receivers;  // Uplink, transit: at least one, and no member twice
+  ReceiverList receivers;  // All but downlink: at least one, and no member twice
   uint64_t sequence = 0;   // In the track, at most kMaxSequence
   bool is_keyframe = false;
   bool is_end_of_frame = false;
@@ -106,12 +111,21 @@ struct MediaRecord {
 
 using MediaHeaderBuffer = std::array<uint8_t, kMaxMediaHeaderSize>;
 
-// A media record is its header followed by the payload. `record_type` is one of the three media
+// A media record is its header followed by the payload. `record_type` is one of the four media
 // record types. Returns the used part of `buffer`.
 ByteView encode_media_header(uint8_t record_type, const MediaHeader& header,
                              MediaHeaderBuffer& buffer);
 // The result's payload points into `record`. Returns nothing for any other record type.
 std::optional<MediaRecord> parse_media_record(uint8_t record_type, ByteView record);
+
+// A member of a shared session's list that another session holds.
+struct DisplacedMember {
+  MemberId member{};
+  // The other session's. See ListedMember.
+  uint32_t epoch = 0;
+
+  friend bool operator==(const DisplacedMember&, const DisplacedMember&) = default;
+};
 
 // Sent when a client attaches, and whenever a field other than the load changes.
 struct AttachmentStatus {
@@ -133,6 +147,8 @@ struct AttachmentStatus {
   bool is_busy = false;
   // The relay takes kLossReportRecord. False without telemetry, and in release 0.5.0.
   bool accepts_loss_reports = false;
+  // Only on a shared session. The next MemberList claims them again.
+  std::vector<DisplacedMember> displaced_members;
 
   friend bool operator==(const AttachmentStatus&, const AttachmentStatus&) = default;
 };
@@ -173,6 +189,20 @@ struct TicketRenewal {
 
 Bytes encode_ticket_renewal(const TicketRenewal& renewal);
 std::optional<TicketRenewal> parse_ticket_renewal(ByteView record);
+
+struct ListedMember {
+  MemberId member{};
+  // Increases with each resumption. A relay keeps the attachment with the higher epoch.
+  uint32_t epoch = 0;
+  TicketRenewal ticket;
+};
+
+// All members of a shared session, at most kMaxSharedMemberCount, and none twice. Each record
+// replaces the previous one, and a new handshake starts with an empty list.
+using MemberList = std::vector<ListedMember>;
+
+Bytes encode_member_list(const MemberList& members);
+std::optional<MemberList> parse_member_list(ByteView record);
 
 // A moved call is not moved again for this long, unless its relay is failing.
 inline constexpr Duration kPinDuration = std::chrono::seconds(60);

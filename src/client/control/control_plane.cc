@@ -108,8 +108,8 @@ bool ControlPlane::handle_message(TimePoint now, MemberId sender, ByteView bytes
     return false;
   }
   peer_data_.observe_peer_version(now, sender, message.state_version());
-  is_superseded_ |= message.acknowledged_version() >> kEpochShift >
-                    peer->channel.get_state_version() >> kEpochShift;
+  member_.is_superseded |= message.acknowledged_version() >> kEpochShift >
+                           peer->channel.get_state_version() >> kEpochShift;
   const bool awaited_acknowledgement =
       peer->channel.get_acknowledged_version() <
       std::max(peer->forwarder_state_version, std::ranges::max(peer->release_state_versions));
@@ -201,7 +201,7 @@ void ControlPlane::handle_direct_session(TimePoint now, MemberId member) {
 
 void ControlPlane::handle_stray_record(TimePoint now, MemberId sender, bool is_media) {
   if (removed_members_.handle_stray_record(now, sender, is_media)) {
-    attachments_.set_denied_senders(now, removed_members_.get_denied_senders());
+    attachments_.set_denied_senders(now, member_, removed_members_.get_denied_senders());
   }
 }
 

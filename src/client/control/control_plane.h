@@ -13,11 +13,12 @@ namespace listcast::client {
 // Exchanges state and rosters with the other members, in-band.
 class ControlPlane {
  public:
-  ControlPlane(PeerTable& peers, AttachmentSet& attachments, DirectSessions& direct_sessions,
-               const Router& router, membership::DirectoryClient& directory,
-               ClientStatistics& statistics)
+  ControlPlane(PeerTable& peers, AttachmentSet& attachments, AttachedMember& member,
+               DirectSessions& direct_sessions, const Router& router,
+               membership::DirectoryClient& directory, ClientStatistics& statistics)
       : peers_(peers),
         attachments_(attachments),
+        member_(member),
         direct_sessions_(direct_sessions),
         router_(router),
         directory_(directory),
@@ -38,8 +39,6 @@ class ControlPlane {
   DataExchange& get_data_exchange() { return data_; }
   // `bytes` is a PeerState that this member knew before it resumed.
   void restore_peer(TimePoint now, MemberId member, const std::string& bytes);
-  // Whether a peer has acknowledged a state of a later epoch than this core's.
-  bool is_superseded() const { return is_superseded_; }
 
   // Sends one unacknowledged notice to each peer that may need it.
   void announce_leave(TimePoint now) const;
@@ -71,6 +70,7 @@ class ControlPlane {
 
   PeerTable& peers_;
   AttachmentSet& attachments_;
+  AttachedMember& member_;
   DirectSessions& direct_sessions_;
   const Router& router_;
   membership::DirectoryClient& directory_;
@@ -84,7 +84,6 @@ class ControlPlane {
   // The PeerState for members that the roster lacks. Empty unless this member has resumed.
   std::string introduction_state_;
   TokenBucket introduction_limit_{kMaxCallSize, kMaxCallSize};
-  bool is_superseded_ = false;
   std::vector<std::pair<TrackEvent, TrackInfo>> track_events_;
   TimePoint next_deadline_ = kNever;
 };

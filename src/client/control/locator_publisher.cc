@@ -131,7 +131,8 @@ bool LocatorPublisher::request_introduction(TimePoint now, const membership::Mem
 
 // A joiner knows only the roster's locators, and must reach a member that has lost the directory.
 bool LocatorPublisher::keep_saved_relay(TimePoint now, const membership::Member& member) {
-  if (attachments_.set_saved_relays(now, member.locators.relays) || !attachments_.has_relay() ||
+  if (attachments_.set_saved_relays(now, attachment_, member.locators.relays) ||
+      !attachments_.has_relay() ||
       std::exchange(expedited_version_, locators_.version) == locators_.version) {
     return false;
   }

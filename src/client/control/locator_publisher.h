@@ -15,9 +15,9 @@ bool can_republish_address(const cluster::ClusterConfig& cluster, const PeerTabl
 // normally gets them late, so that a site's failure sends it no burst (C4).
 class LocatorPublisher {
  public:
-  LocatorPublisher(AttachmentSet& attachments, const PeerTable& peers,
+  LocatorPublisher(AttachmentSet& attachments, AttachedMember& attachment, const PeerTable& peers,
                    membership::DirectoryClient& directory)
-      : attachments_(attachments), peers_(peers), directory_(directory) {}
+      : attachments_(attachments), attachment_(attachment), peers_(peers), directory_(directory) {}
 
   // `locators` is the roster's copy at the time of the join.
   void set_saved_locators(const membership::Locators& locators);
@@ -48,6 +48,7 @@ class LocatorPublisher {
   bool republish_address(TimePoint now, const membership::Member& member);
 
   AttachmentSet& attachments_;
+  AttachedMember& attachment_;
   const PeerTable& peers_;
   membership::DirectoryClient& directory_;
   membership::Locators locators_;

@@ -12,11 +12,6 @@ namespace {
 // A relay that sheds video still reads its socket. One that loses more than this is flooded.
 constexpr double kMaxOverloadLossRatio = 0.4;
 
-void send_latest_value(TimePoint now, link::Session& session, uint8_t type, ByteView record) {
-  session.send_record(now, type, {}, Payload(record),
-                      {.reliability = link::Reliability::kLatestValue});
-}
-
 SlowRelayDetector::Measurement measure_path(const RelayPath& path) {
   const link::SessionStatistics& statistics = path.find_session()->get_statistics();
   return {
@@ -41,20 +36,21 @@ AttachmentSet::AttachmentSet(const topology::Topology& topology, const Attachmen
       .version = 1, .relays = plan_.relays, .has_home_site = options_.home_site.has_value()};
 }
 
-void AttachmentSet::set_ticket(TimePoint now, CallId call, const auth::Ticket& ticket) {
-  ticket_ = ticket;
-  slot_ = topology::get_call_slot(call);
-  for (const RelayPath& path : paths_) {
-    link::Session* session = path.find_session();
-    if (session == nullptr) continue;
-    session->set_credential(ticket.credential, ticket.secret);
-    send_latest_value(now, *session, wire::kTicketRenewalRecord,
-                      wire::encode_ticket_renewal({ticket.credential, ticket.secret}));
-  }
+void AttachmentSet::announce_ticket(TimePoint now, CallId call, AttachedMember& member) {
+  registry_.announce_ticket(now, call, member);
   if (!options_.home_site) {
     for (const RelayId relay : list_measurement_relays(*topology_, options_.call_hash))
       connect_path(now, get_path(relay));
   }
+  schedule_update(now);
+}
+
+void AttachmentSet::remove_member(TimePoint now, AttachedMember& member) {
+  if (registry_.get_members().size() == 1) {
+    for (RelayPath& path : paths_) close_path(now, path);
+    keepalives_.stop_schedule();
+  }
+  registry_.remove_member(now, member);
   schedule_update(now);
 }
 
@@ -80,17 +76,11 @@ void AttachmentSet::set_topology(TimePoint now, const topology::Topology& topolo
     }
   }
   rank_paths();
-  if (ticket_) schedule_update(now);
+  if (has_members()) schedule_update(now);
 }
 
-void AttachmentSet::set_denied_senders(TimePoint now, const std::vector<MemberId>& members) {
-  denied_senders_.members = members;
-  for (const RelayPath& path : paths_) {
-    if (link::Session* session = path.find_session()) send_denied_senders(now, *session);
-  }
-}
-
-bool AttachmentSet::set_saved_relays(TimePoint now, const std::array<RelayId, 3>& relays) {
+bool AttachmentSet::set_saved_relays(TimePoint now, AttachedMember& member,
+                                     const std::array<RelayId, 3>& relays) {
   const auto is_usable = [&](RelayId relay) {
     const RelayPath* path = find_path(relay);
     return path != nullptr && path->find_session() != nullptr && !path->is_down() &&
@@ -103,7 +93,8 @@ bool AttachmentSet::set_saved_relays(TimePoint now, const std::array<RelayId, 3>
   std::array<RelayId, 3> retained_relays = relays;
   if (usable != relays.end() && get_path(*usable).get_reachability() != Reachability::kConnecting)
     retained_relays.fill(is_planned ? kNoRelay : *usable);
-  if (std::exchange(retained_relays_, retained_relays) != retained_relays) schedule_update(now);
+  if (std::exchange(member.retained_relays, retained_relays) != retained_relays)
+    schedule_update(now);
   return usable != relays.end();
 }
 
@@ -113,14 +104,10 @@ void AttachmentSet::set_directory_round_trip(TimePoint now, Duration round_trip_
   schedule_update(now);
 }
 
-void AttachmentSet::set_has_tracks(TimePoint now, bool has_tracks) {
+void AttachmentSet::set_has_tracks(TimePoint now, AttachedMember& member, bool has_tracks) {
   if (has_tracks && now < get_third_relay_time(now)) schedule_update(now);
-  has_tracks_ = has_tracks;
-}
-
-void AttachmentSet::close_sessions(TimePoint now) {
-  for (RelayPath& path : paths_) close_path(now, path);
-  keepalives_.stop_schedule();
+  member.has_tracks = has_tracks;
+  has_tracks_ = std::ranges::any_of(registry_.get_members(), &AttachedMember::has_tracks);
 }
 
 void AttachmentSet::handle_established(TimePoint now, link::Session& session) {
@@ -132,10 +119,7 @@ void AttachmentSet::handle_established(TimePoint now, link::Session& session) {
   }
   get_path(session).handle_established(now);
   if (get_path(session).get_relay() == announced_relay_) announced_relay_ = kNoRelay;
-  if (!denied_senders_.members.empty()) send_denied_senders(now, session);
-  if (!options_.gateway_credential.empty()) {
-    send_latest_value(now, session, wire::kGatewayCredentialRecord, options_.gateway_credential);
-  }
+  registry_.handle_established(now, get_path(session));
   // The home site is normally nearer than one that has answered, but keeps max_round_trip.
   const Duration sibling_timeout = kTiming.convergence_time / 3;
   const Duration home_timeout =
@@ -184,6 +168,7 @@ void AttachmentSet::compare_silent_paths(TimePoint now, const link::Session& ses
 void AttachmentSet::handle_status(TimePoint now, link::Session& session,
                                   const wire::AttachmentStatus& status) {
   get_path(session).handle_status(now, status);
+  registry_.handle_status(now, status);
   // Behind a NAT that maps each destination separately, the relays report different addresses.
   if (&session == get_primary_session() || !locators_.reflexive_address) {
     locators_.reflexive_address = status.reflexive_address;
@@ -215,7 +200,7 @@ void AttachmentSet::probe_all_relays(TimePoint now) {
 }
 
 ReplayRequest AttachmentSet::update_attachments(TimePoint now) {
-  if (!ticket_ || now < next_deadline_) return {};
+  if (!has_members() || now < next_deadline_) return {};
   const Duration local_delay = std::max(now - next_deadline_, endpoint_.get_local_delay());
   for (RelayPath& path : paths_)
     path.advance_time(now, std::min(local_delay, kTiming.convergence_time));
@@ -307,27 +292,19 @@ RelayPath& AttachmentSet::get_path(const link::Session& session) {
 }
 
 void AttachmentSet::connect_path(TimePoint now, RelayPath& path) {
-  if (path.find_session() || !ticket_) return;
+  if (path.find_session() || !has_members()) return;
   const auto address = topology_->find_client_address(path.get_relay());
   if (!address) return;
-  link::Session& session = endpoint_.connect(now, *address, ticket_->credential, ticket_->secret,
-                                             slot_, to_integer(path.get_relay()));
-  session.set_tag(kRelaySessionTag);
-  path.attach_session(now, session);
+  path.attach_session(now, registry_.open_session(now, path.get_relay(), *address));
 }
 
 void AttachmentSet::close_path(TimePoint now, RelayPath& path) {
-  if (link::Session* session = path.detach_session()) endpoint_.close(now, *session);
+  if (link::Session* session = path.detach_session()) registry_.close_session(now, *session);
 }
 
 void AttachmentSet::probe_path(TimePoint now, RelayPath& path) {
   path.probe_liveness(now);
   schedule_update(now);
-}
-
-void AttachmentSet::send_denied_senders(TimePoint now, link::Session& session) const {
-  send_latest_value(now, session, wire::kDeniedSendersRecord,
-                    wire::encode_denied_senders(denied_senders_));
 }
 
 void AttachmentSet::compare_with_backup(TimePoint now) {
@@ -382,7 +359,7 @@ void AttachmentSet::follow_move_request(TimePoint now) {
 
 // Only a change is followed, so a relay that this client has given up is not tried again.
 void AttachmentSet::follow_peers(TimePoint now, const PeerTable& peers) {
-  if (!ticket_ || !options_.home_site) return;
+  if (!has_members() || !options_.home_site) return;
   RelayId relay = kNoRelay;
   for (const Peer& peer : peers.list_peers()) {
     const membership::Locators& locators = peer.member.locators;
@@ -454,7 +431,10 @@ void AttachmentSet::update_sessions(TimePoint now) {
       }) == std::ssize(plan_.relays)) {
     required_relays.pop_back();
   }
-  for (const RelayId relay : retained_relays_) {
+  std::vector<RelayId> retained_relays;
+  for (const AttachedMember* member : registry_.get_members())
+    std::ranges::copy(member->retained_relays, std::back_inserter(retained_relays));
+  for (const RelayId relay : retained_relays) {
     if (has_relay() && topology_->find_relay(relay) != nullptr) connect_path(now, get_path(relay));
   }
   for (RelayPath& path : paths_) {
@@ -465,7 +445,7 @@ void AttachmentSet::update_sessions(TimePoint now) {
     } else if (path.get_close_time() == kNever ||
                std::ranges::count(plan_.relays, path.get_relay()) > 0 ||
                (now >= path.get_close_time() &&
-                std::ranges::count(retained_relays_, path.get_relay()) > 0)) {
+                std::ranges::count(retained_relays, path.get_relay()) > 0)) {
       // It stays open until every sender has the locators without it.
       path.set_close_time(now + kTiming.hold_down_time);
     } else if (now >= path.get_close_time()) {

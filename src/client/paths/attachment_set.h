@@ -3,10 +3,9 @@
 #include <optional>
 #include <vector>
 
-#include "auth/ticket.h"
 #include "client/common/peer.h"
 #include "client/paths/keepalive_scheduler.h"
-#include "client/paths/relay_path.h"
+#include "client/paths/member_registry.h"
 #include "client/paths/slow_relay_detector.h"
 #include "link/endpoint.h"
 #include "listcast/types.h"
@@ -15,9 +14,6 @@
 
 namespace listcast::client {
 
-// The link::Session tag of every session to a relay.
-inline constexpr uint64_t kRelaySessionTag = 1;
-
 struct AttachmentOptions {
   uint64_t call_hash = 0;
   // Without it, the site whose relay answers first becomes the home site.
@@ -25,12 +21,8 @@ struct AttachmentOptions {
   AudioDuplication audio_duplication = AudioDuplication::kOnSuspicion;
   // Sent to each relay, unless it is empty.
   Bytes gateway_credential;
-};
-
-// Asks for the packets sent since these times to be sent again. kNever asks for none.
-struct ReplayRequest {
-  TimePoint audio_start_time = kNever;
-  TimePoint video_start_time = kNever;
+  // Whether the sessions may carry several members. See link::Session::is_shared.
+  bool requests_sharing = false;
 };
 
 // Keeps a client attached to three relays, and carries out the plan of select_paths. Never contacts
@@ -40,26 +32,31 @@ class AttachmentSet {
   AttachmentSet(const topology::Topology& topology, const AttachmentOptions& options,
                 link::Endpoint& endpoint, Random& random);
 
-  // The first ticket starts the attachments.
-  void set_ticket(TimePoint now, CallId call, const auth::Ticket& ticket);
+  // See MemberRegistry. The first member starts the attachments, and the last one ends them.
+  void announce_ticket(TimePoint now, CallId call, AttachedMember& member);
+  void remove_member(TimePoint now, AttachedMember& member);
+  const MemberRegistry& get_registry() const { return registry_; }
   // After a resumption, a peer that has resumed too knows only the previous host's relays. The
   // attachment ends like any that is no longer published.
   void attach_previous_relay(TimePoint now, RelayId relay);
   // Moves to the relays that `topology` prefers. The previous topology is still alive.
   void set_topology(TimePoint now, const topology::Topology& topology);
-  // Makes every present and future relay drop what `members` send to this client.
-  void set_denied_senders(TimePoint now, const std::vector<MemberId>& members);
+  // Makes every present and future relay drop what `senders` send to `member`.
+  void set_denied_senders(TimePoint now, AttachedMember& member, std::vector<MemberId> senders) {
+    member.denied_senders = std::move(senders);
+    registry_.announce_denied_senders(now, member);
+  }
   // The longest to any replica that this client watches.
   void set_directory_round_trip(TimePoint now, Duration round_trip_time);
-  // `relays` are those in the roster, at which a joiner looks for this member. One of them stays
+  // `relays` are those in the roster, at which a joiner looks for `member`. One of them stays
   // attached. Returns false if none is.
-  bool set_saved_relays(TimePoint now, const std::array<RelayId, 3>& relays);
-  // Whether any member of the call has a track, muted or not.
-  void set_has_tracks(TimePoint now, bool has_tracks);
+  bool set_saved_relays(TimePoint now, AttachedMember& member,
+                        const std::array<RelayId, 3>& relays);
+  // See AttachedMember::has_tracks.
+  void set_has_tracks(TimePoint now, AttachedMember& member, bool has_tracks);
   // A client that probes its peers takes their silence for a partition, so it must notice the loss
   // of its relays as soon as one with tracks.
   void note_peer_probe() { probes_peers_ = true; }
-  void close_sessions(TimePoint now);
 
   void handle_established(TimePoint now, link::Session& session);
   void handle_health_change(TimePoint now, link::Session& session);
@@ -70,6 +67,9 @@ class AttachmentSet {
   void handle_status(TimePoint now, link::Session& session, const wire::AttachmentStatus& status);
   // Checks the primary if it is idle, because traffic has arrived through another relay.
   void probe_idle_primary(TimePoint now);
+  void probe_relay(TimePoint now, const link::Session& session) {
+    probe_path(now, get_path(session));
+  }
   // After a silence, in which any path may have failed unnoticed, audio takes two paths for a
   // while.
   void handle_outgoing_packet(TimePoint now);
@@ -83,11 +83,15 @@ class AttachmentSet {
   void follow_peers(TimePoint now, const PeerTable& peers);
   ReplayRequest update_attachments(TimePoint now);
   TimePoint get_next_deadline() const { return next_deadline_; }
-  // The keepalives of a dormant client have their own timer, because they need no update.
-  void send_due_keepalive(TimePoint now) {
-    if (now >= get_keepalive_deadline()) update_keepalives(now);
+  // The keepalives of a dormant client and repeated claims have their own timer, because they need
+  // no update.
+  void send_due_records(TimePoint now) {
+    if (now >= keepalives_.get_next_deadline()) update_keepalives(now);
+    registry_.handle_timeout(now);
   }
-  TimePoint get_keepalive_deadline() const { return keepalives_.get_next_deadline(); }
+  TimePoint get_send_deadline() const {
+    return std::min(keepalives_.get_next_deadline(), registry_.get_next_deadline());
+  }
 
   // Whether `session` is the primary's, or its relay last saw this client at the same address.
   bool has_reported_address(const link::Session& session) const;
@@ -132,6 +136,7 @@ class AttachmentSet {
   std::optional<telemetry::ClientFailover> find_recent_failover(TimePoint now) const;
 
  private:
+  bool has_members() const { return !registry_.get_members().empty(); }
   topology::SiteIndex get_home_site() const;
   void rank_paths();
   RelayPath& get_path(RelayId relay);
@@ -148,7 +153,6 @@ class AttachmentSet {
   Duration get_idle_retry_interval() const;
   TimePoint get_third_relay_time(TimePoint now) const;
   Duration select_idle_interval(TimePoint now, const RelayPath& path) const;
-  void send_denied_senders(TimePoint now, link::Session& session) const;
   void compare_with_backup(TimePoint now);
   void follow_move_request(TimePoint now);
   void announce_assignment(TimePoint now);
@@ -167,11 +171,10 @@ class AttachmentSet {
   link::Endpoint& endpoint_;
   // In [1, 2]. Spreads the return of a recovered relay's clients over time.
   const double hold_down_factor_;
-  std::optional<auth::Ticket> ticket_;
-  uint8_t slot_ = 0;
-  wire::DeniedSenders denied_senders_;
   // In order of preference. It includes every relay of plan_.
   std::vector<RelayPath> paths_;
+  MemberRegistry registry_{endpoint_, paths_, options_.gateway_credential,
+                           options_.requests_sharing};
   // The relay to which the call was moved. It outranks all others while it works.
   RelayId assigned_relay_ = kNoRelay;
   // The relay that the call's hash selects in the home site.
@@ -217,9 +220,6 @@ class AttachmentSet {
   RelayId failed_relay_ = kNoRelay;
   telemetry::ClientFailover last_failover_;
   TimePoint last_failover_time_ = TimePoint::min();
-  // The first relay in the roster that works, unless the plan has one of those. All of them while
-  // none works.
-  std::array<RelayId, 3> retained_relays_{};
 };
 
 }  // namespace listcast::client

@@ -1,15 +1,14 @@
 #include "client/paths/direct_sessions.h"
 
 #include "client/common/timing_profile.h"
-#include "client/paths/attachment_set.h"
 #include "membership/protocol.h"
 
 namespace listcast::client {
 namespace {
 
-constexpr uint64_t kRetainedSessionTag = kRelaySessionTag + 1;
-// Any other direct session's tag is this plus the peer's slot.
-constexpr uint64_t kFirstDirectSessionTag = kRetainedSessionTag + 1;
+constexpr uint32_t kRetainedSessionTag = kRelaySessionTag + 1;
+// Any other direct session's kind is this plus the peer's slot.
+constexpr uint32_t kFirstDirectSessionTag = kRetainedSessionTag + 1;
 // No link datagram is this short, so the peer discards it.
 constexpr std::array<uint8_t, 1> kPunchDatagram{};
 
@@ -60,7 +59,7 @@ std::optional<Key> DirectSessions::find_handshake_key(ByteView credential) {
 std::optional<MemberId> DirectSessions::handle_established(TimePoint now, link::Session& session) {
   // The probes of eleven sessions would fill a small uplink, and the base size fits most packets.
   session.disable_mtu_discovery();
-  if (session.get_tag() >= kFirstDirectSessionTag) return get_peer(session).member.id;
+  if (get_session_kind(session) >= kFirstDirectSessionTag) return get_peer(session).member.id;
   if (RemovedPeer* peer = find_removed_initiator(session.get_credential())) {
     set_retained_session(now, *peer, &session);
     return peer->id;
@@ -72,7 +71,7 @@ std::optional<MemberId> DirectSessions::handle_established(TimePoint now, link::
     endpoint_.close(now, session);
     return std::nullopt;
   }
-  session.set_tag(kFirstDirectSessionTag + peer->slot);
+  session.set_tag(attachment_.make_session_tag(kFirstDirectSessionTag + peer->slot));
   if (link::Session* replaced = std::exchange(get_session_slot(*peer, false), &session)) {
     endpoint_.close(now, *replaced);
   }
@@ -88,7 +87,7 @@ void DirectSessions::handle_closed(link::Session& session) {
 }
 
 Peer& DirectSessions::get_peer(const link::Session& session) const {
-  return peers_.get_peer(session.get_tag() - kFirstDirectSessionTag);
+  return peers_.get_peer(get_session_kind(session) - kFirstDirectSessionTag);
 }
 
 void DirectSessions::close_sessions(TimePoint now, Peer& peer) {
@@ -121,7 +120,7 @@ link::Session* DirectSessions::find_retained_session(MemberId member) const {
 }
 
 bool DirectSessions::is_retained(const link::Session& session) {
-  return session.get_tag() == kRetainedSessionTag;
+  return get_session_kind(session) == kRetainedSessionTag;
 }
 
 void DirectSessions::expire_pinholes() {
@@ -178,7 +177,7 @@ void DirectSessions::set_retained_session(TimePoint now, RemovedPeer& peer,
   if (link::Session* replaced = std::exchange(peer.session, session))
     endpoint_.close(now, *replaced);
   if (session == nullptr) return;
-  session->set_tag(kRetainedSessionTag);
+  session->set_tag(attachment_.make_session_tag(kRetainedSessionTag));
   session->expire_bulk_records(now);
   peer.close_time = now + membership::kHeardDuration;
 }
@@ -329,7 +328,7 @@ void DirectSessions::open_session(TimePoint now, Peer& peer, const SocketAddress
                                                     paths_[peer.slot].shared_secret, credential);
   if (!key) return;
   link::Session& session = endpoint_.connect(now, address, credential, *key);
-  session.set_tag(kFirstDirectSessionTag + peer.slot);
+  session.set_tag(attachment_.make_session_tag(kFirstDirectSessionTag + peer.slot));
   get_session_slot(peer, true) = &session;
   // On a long path the link layer's first retry would resume audio too late.
   paths_[peer.slot].state =

@@ -3,6 +3,7 @@
 #include <variant>
 
 #include "client/common/peer.h"
+#include "client/paths/attached_member.h"
 #include "crypto/keys.h"
 #include "link/endpoint.h"
 
@@ -13,12 +14,18 @@ namespace listcast::client {
 // NAT because members open a pinhole to each other, and refresh it.
 class DirectSessions {
  public:
-  DirectSessions(const crypto::KeyPair& key_pair, PeerTable& peers, link::Endpoint& endpoint,
-                 DatagramSink& sink)
-      : key_pair_(key_pair), peers_(peers), endpoint_(endpoint), sink_(sink) {}
+  DirectSessions(const crypto::KeyPair& key_pair, const AttachedMember& attachment,
+                 PeerTable& peers, link::Endpoint& endpoint, DatagramSink& sink)
+      : key_pair_(key_pair),
+        attachment_(attachment),
+        peers_(peers),
+        endpoint_(endpoint),
+        sink_(sink) {}
 
   void set_member(CallId call, const membership::Member& member);
 
+  // Whether `credential` asks for a session with this member.
+  bool is_responder(ByteView credential) const { return parse_initiator(credential) != MemberId{}; }
   std::optional<Key> find_handshake_key(ByteView credential);
   // Returns the member of `session`, which may be a removed one. Closes it if there is none.
   std::optional<MemberId> handle_established(TimePoint now, link::Session& session);
@@ -113,6 +120,7 @@ class DirectSessions {
   void refresh_pinhole(TimePoint now, DirectPath& path, const SocketAddress& address);
 
   const crypto::KeyPair& key_pair_;
+  const AttachedMember& attachment_;
   PeerTable& peers_;
   link::Endpoint& endpoint_;
   DatagramSink& sink_;

@@ -15,6 +15,11 @@ void RelayPath::attach_session(TimePoint now, link::Session& session) {
   answer_time_ = now;
 }
 
+void RelayPath::replace_session(TimePoint now, link::Session& session) {
+  if (attachment_) attachment_->session = &session;
+  handle_health_change(now);
+}
+
 link::Session* RelayPath::detach_session() {
   link::Session* session = find_session();
   attachment_.reset();

@@ -21,6 +21,8 @@ class RelayPath {
   // Null while the path is detached.
   link::Session* find_session() const { return attachment_ ? attachment_->session : nullptr; }
   void attach_session(TimePoint now, link::Session& session);
+  // Continues the attachment on `session`. The caller closes the previous one.
+  void replace_session(TimePoint now, link::Session& session);
   // Returns the session, if any, for the caller to close.
   link::Session* detach_session();
   // A surplus attachment closes at this time. kNever keeps it.

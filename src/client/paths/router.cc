@@ -10,6 +10,7 @@ void send_media_record(TimePoint now, link::Session* session, uint8_t type, uint
                        const wire::MediaHeader& header, const Payload& payload,
                        bool is_extra = false, TimePoint deadline = {}) {
   if (session == nullptr) return;
+  if (session->is_shared()) type = encoding = wire::kSharedMediaRecord;
   wire::MediaHeaderBuffer buffer;
   session->send_record(
       now, type, wire::encode_media_header(encoding, header, buffer), payload,
@@ -121,7 +122,8 @@ bool Router::is_suspected(TimePoint now, RelayId relay) const {
 link::Session* Router::find_session(const Ingress& ingress) const {
   const RelayPath* path =
       ingress.relay != kNoRelay ? attachments_.find_path(ingress.relay) : nullptr;
-  return path != nullptr ? path->find_session() : nullptr;
+  link::Session* session = path != nullptr ? path->find_session() : nullptr;
+  return session != nullptr ? &member_.select_session(*session) : nullptr;
 }
 
 RelayId Router::find_common_relay() const {
@@ -171,6 +173,7 @@ void Router::send_packet(TimePoint now, const OutgoingPacket& packet) const {
   wire::MediaHeader header{.media_class = packet.media_class,
                            .is_probe = packet.is_probe,
                            .track = packet.track,
+                           .sender = member_.id,
                            .sequence = packet.sequence,
                            .is_keyframe = packet.flags.is_keyframe,
                            .is_end_of_frame = packet.flags.is_end_of_frame,
@@ -216,7 +219,8 @@ void Router::send_control(TimePoint now, const membership::Member& receiver,
                           link::Session* direct_session, ByteView message,
                           bool is_for_all_locators) const {
   const Payload payload(message);
-  wire::MediaHeader header{.media_class = wire::MediaClass::kControl, .track = kControlTrack};
+  wire::MediaHeader header{
+      .media_class = wire::MediaClass::kControl, .track = kControlTrack, .sender = member_.id};
   send_media_record(now, direct_session, kDirectMediaRecord, wire::kDownlinkMediaRecord, header,
                     payload);
   if (!attachments_.has_relay()) return;

@@ -14,8 +14,9 @@ inline constexpr size_t kListEntrySize = sizeof(wire::Receiver);
 // Xcast list for each relay in use, one for a forwarding member, and one per direct receiver.
 class Router {
  public:
-  Router(const PeerTable& peers, const AttachmentSet& attachments, const ForwardingSigner& signer)
-      : peers_(peers), attachments_(attachments), signer_(signer) {}
+  Router(const PeerTable& peers, const AttachmentSet& attachments, const AttachedMember& member,
+         const ForwardingSigner& signer)
+      : peers_(peers), attachments_(attachments), member_(member), signer_(signer) {}
 
   // Sets Peer::route of every peer, and returns the peers whose route changed.
   PeerMask update_routes(TimePoint now);
@@ -60,6 +61,7 @@ class Router {
 
   const PeerTable& peers_;
   const AttachmentSet& attachments_;
+  const AttachedMember& member_;
   const ForwardingSigner& signer_;
   TransportMode mode_ = TransportMode::kConnecting;
   PeerMask relayed_peers_ = 0;

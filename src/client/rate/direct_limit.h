@@ -30,6 +30,7 @@ class DirectLimit {
   DirectLimit(const congestion::CongestionController& uplink, double max_bits_per_second)
       : uplink_(uplink), max_bits_per_second_(max_bits_per_second) {}
 
+  void set_max_bit_rate(double bits_per_second) { max_bits_per_second_ = bits_per_second; }
   void set_load(TimePoint now, const DirectLoad& load);
   const DirectLoad& get_load() const { return load_; }
   // The relayed copy of a frame leaves first, so a policer may drop only the direct ones.

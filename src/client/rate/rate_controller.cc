@@ -68,7 +68,29 @@ void send_control(TimePoint now, link::Session& session, const wire::DownlinkCon
                       {.reliability = link::Reliability::kLatestValue});
 }
 
+void add_demand(const Demand& demand, Demand& total) {
+  total.bits_per_second += demand.bits_per_second;
+  total.is_restricted |= demand.is_restricted;
+  total.is_assumed |= demand.is_assumed;
+  total.is_starved |= demand.is_starved;
+  total.has_paused_video |= demand.has_paused_video;
+}
+
+// The sum has no restricted_peers, whose slots are each member's own.
+void add_load(const DirectLoad& load, DirectLoad& total) {
+  total.demand += load.demand;
+  total.is_demand_assumed |= load.is_demand_assumed;
+  total.audio_rate += load.audio_rate;
+  total.relayed_video_rate += load.relayed_video_rate;
+  total.has_relay |= load.has_relay;
+  total.has_copies |= load.has_copies;
+}
+
 }  // namespace
+
+void RateController::remove_member(const PeerTable& peers) {
+  std::erase_if(members_, [&](const Member& member) { return member.peers == &peers; });
+}
 
 void RateController::restore_uplink_history(TimePoint now, const UplinkHistory& history) {
   endpoint_.set_mean_history(history.sent_bytes);
@@ -173,7 +195,29 @@ void RateController::handle_arrivals(TimePoint now, const link::Session& session
 
 std::optional<double> RateController::get_uplink_capacity() const {
   const std::optional<double> rate = uplink_.get_sustained_rate();
-  return direct_limit_ ? limit_rate(rate, direct_limit_->get_layer_capacity()) : rate;
+  return share_uplink(direct_limit_ ? limit_rate(rate, direct_limit_->get_layer_capacity()) : rate);
+}
+
+std::optional<double> RateController::share_uplink(std::optional<double> rate) const {
+  if (!rate || members_.size() <= 1) return rate;
+  double remainder = *rate;
+  double sender_count = 0;
+  for (const Member& member : members_) {
+    sender_count += member.load.demand > 0 ? 1 : 0;
+    remainder -= member.load.demand > 0 ? 0 : member.load.audio_rate;
+  }
+  return std::max(*rate / static_cast<double>(members_.size()),
+                  remainder / std::max(sender_count, 1.0));
+}
+
+// The members may select different layers, of which the link then carries all.
+std::optional<double> RateController::get_downlink_capacity() const {
+  const std::optional<double> rate = downlink_.get_sustained_rate();
+  if (!rate) return std::nullopt;
+  const auto receiver_count = std::ranges::count_if(members_, [](const Member& member) {
+    return member.downlink.bits_per_second > 0 || member.downlink.is_restricted;
+  });
+  return *rate / std::max(static_cast<double>(receiver_count), 1.0);
 }
 
 std::optional<double> RateController::get_burst_capacity() const {
@@ -193,8 +237,8 @@ std::optional<double> RateController::get_encoder_capacity() const {
       get_backlog(has_relayed_and_direct_load() ? Route::kRelay : Route::kDirect);
   const Duration excess_backlog =
       std::clamp(backlog - congestion::kMeasurementInterval, 0ns, kMaxVideoBacklog);
-  return *rate * (1 - uplink_.get_random_loss_ratio()) *
-         (1 - to_seconds(excess_backlog) / to_seconds(kBacklogDrainTime));
+  return share_uplink(*rate * (1 - uplink_.get_random_loss_ratio()) *
+                      (1 - to_seconds(excess_backlog) / to_seconds(kBacklogDrainTime)));
 }
 
 Duration RateController::get_backlog(Route route) const {
@@ -267,22 +311,37 @@ double RateController::get_keyframe_budget(TimePoint now) const {
          spare_rate / 8 * to_seconds(link::MeanRateLimiter::kWindow);
 }
 
-void RateController::set_direct_load(TimePoint now, const DirectLoad& load) {
+void RateController::set_direct_load(TimePoint now, const PeerTable& peers,
+                                     const DirectLoad& member_load) {
+  get_member(peers).load = member_load;
+  DirectLoad load;
+  for (const Member& member : members_) add_load(member.load, load);
   if (!load.has_copies && (!direct_limit_ || !direct_limit_->limits_after_copies(now))) {
     return direct_limit_.reset();
   }
+  const double max_rate = max_direct_bits_per_second_ * static_cast<double>(members_.size());
   if (!direct_limit_) {
-    direct_limit_.emplace(uplink_, max_direct_bits_per_second_);
+    direct_limit_.emplace(uplink_, max_rate);
     // What a relay acknowledged before its failure would delay the search of a loose bound.
     if (!load.has_relay && direct_limit_->is_bound_loose()) {
       endpoint_.restart_mean_rate(relay_acknowledged_time_);
     }
   }
+  direct_limit_->set_max_bit_rate(max_rate);
   direct_limit_->set_load(now, load);
   update_uplink_pacer(now);
 }
 
-void RateController::set_demand(TimePoint now, Demand uplink, Demand downlink) {
+void RateController::set_demand(TimePoint now, const PeerTable& peers, Demand member_uplink,
+                                Demand member_downlink) {
+  get_member(peers).uplink = member_uplink;
+  get_member(peers).downlink = member_downlink;
+  Demand uplink;
+  Demand downlink;
+  for (const Member& member : members_) {
+    add_demand(member.uplink, uplink);
+    add_demand(member.downlink, downlink);
+  }
   if (uplink_relay_ != attachments_.get_plan().media_relay) relay_change_time_ = now;
   // A delay that set a limit just before the client left a faulty relay was that relay's.
   if (const link::Session* session =
@@ -369,9 +428,12 @@ RateController::Sessions RateController::list_media_sessions() const {
   Sessions sessions;
   link::Session* relay_session = find_relay_session(attachments_.get_plan().media_relay);
   if (relay_session != nullptr && attachments_.has_relay()) sessions.push_back(relay_session);
-  for (const Peer& peer : peers_.list_peers()) {
-    link::Session* session = peer.route == Route::kDirect ? peer.find_direct_session() : nullptr;
-    if (session != nullptr && session->is_responsive()) sessions.push_back(session);
+  for (const Member& member : members_) {
+    if (!member.load.has_copies && members_.size() > 1) continue;
+    for (const Peer& peer : member.peers->list_peers()) {
+      link::Session* session = peer.route == Route::kDirect ? peer.find_direct_session() : nullptr;
+      if (session != nullptr && session->is_responsive()) sessions.push_back(session);
+    }
   }
   return sessions;
 }
@@ -382,16 +444,18 @@ RateController::Sessions RateController::list_probe_sessions() const {
   if (!sessions.empty() && sessions.front()->get_tag() == kRelaySessionTag)
     return {sessions.front()};
   // A limited downlink would end the search at its own rate.
-  const PeerMask restricted_peers = direct_limit_ ? direct_limit_->get_load().restricted_peers : 0;
   Sessions unlimited_sessions;
-  for (const Peer& peer : peers_.list_peers()) {
-    link::Session* session = peer.find_direct_session();
-    const double video_limit = peer.remote_state.video_limit_kbps() * 1000.0;
-    const bool is_restricted = (restricted_peers & to_bit(peer.slot)) != 0 ||
-                               (video_limit > 0 && video_limit < max_direct_bits_per_second_);
-    if (!is_restricted && !may_have_own_bottleneck(peer) &&
-        std::ranges::count(sessions, session) > 0)
-      unlimited_sessions.push_back(session);
+  for (const Member& member : members_) {
+    const PeerMask restricted_peers = direct_limit_ ? member.load.restricted_peers : 0;
+    for (const Peer& peer : member.peers->list_peers()) {
+      link::Session* session = peer.find_direct_session();
+      const double video_limit = peer.remote_state.video_limit_kbps() * 1000.0;
+      const bool is_restricted = (restricted_peers & to_bit(peer.slot)) != 0 ||
+                                 (video_limit > 0 && video_limit < max_direct_bits_per_second_);
+      if (!is_restricted && !may_have_own_bottleneck(peer) &&
+          std::ranges::count(sessions, session) > 0)
+        unlimited_sessions.push_back(session);
+    }
   }
   if (!unlimited_sessions.empty()) return unlimited_sessions;
   std::ranges::copy_if(sessions, std::back_inserter(unlimited_sessions),

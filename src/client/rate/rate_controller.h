@@ -25,17 +25,21 @@ struct UplinkHistory {
 
 // Runs one congestion controller for each direction of the home link, over all sessions. It sets
 // the endpoint's pacer for the uplink, and the relays' pacers for the downlink
-// (docs/home-links.md).
+// (docs/home-links.md). The members of a transport get equal shares of both rates.
 class RateController {
  public:
   using PacketResults = std::span<const link::PacketResult>;
 
-  RateController(link::Endpoint& endpoint, const PeerTable& peers, const AttachmentSet& attachments,
+  // `max_direct_bits_per_second` is per member.
+  RateController(link::Endpoint& endpoint, const AttachmentSet& attachments,
                  double max_direct_bits_per_second)
       : endpoint_(endpoint),
-        peers_(peers),
         attachments_(attachments),
         max_direct_bits_per_second_(max_direct_bits_per_second) {}
+
+  // A member is known by its `peers`, here and below.
+  void add_member(const PeerTable& peers) { members_.push_back({&peers}); }
+  void remove_member(const PeerTable& peers);
 
   UplinkHistory get_uplink_history() const {
     return {endpoint_.get_mean_history(), uplink_.get_bound(), uplink_.get_former_link()};
@@ -53,9 +57,9 @@ class RateController {
   // The relay is behind its socket, so the uplink's delay includes the relay's own.
   void handle_relay_backlog(TimePoint now) { uplink_.handle_remote_backlog(now); }
 
-  // The rates to divide among layers, or nothing for a link without a known limit.
+  // A member's rates to divide among layers, or nothing for a link without a known limit.
   std::optional<double> get_uplink_capacity() const;
-  std::optional<double> get_downlink_capacity() const { return downlink_.get_sustained_rate(); }
+  std::optional<double> get_downlink_capacity() const;
   // The rate of a bottleneck that only the direct path to `peer` has; infinite without one.
   double get_path_capacity(const Peer& peer) const;
   bool may_have_own_bottleneck(const Peer& peer) const;
@@ -86,9 +90,10 @@ class RateController {
   double get_keyframe_budget(TimePoint now) const;
 
   // Call before each allocation.
-  void set_direct_load(TimePoint now, const DirectLoad& load);
+  void set_direct_load(TimePoint now, const PeerTable& peers, const DirectLoad& member_load);
   // Call after each allocation.
-  void set_demand(TimePoint now, Demand uplink, Demand downlink);
+  void set_demand(TimePoint now, const PeerTable& peers, Demand member_uplink,
+                  Demand member_downlink);
   // Whether a rate has changed enough since then to repeat the allocation.
   bool needs_allocation() const;
 
@@ -98,6 +103,18 @@ class RateController {
   // because a policer would drop most of one burst, and the repairs would exceed the uplink.
   enum class Exemption : uint8_t { kNone, kDraining, kFull };
 
+  struct Member {
+    const PeerTable* peers = nullptr;
+    DirectLoad load;
+    Demand uplink;
+    Demand downlink;
+  };
+
+  Member& get_member(const PeerTable& peers) {
+    return *std::ranges::find(members_, &peers, &Member::peers);
+  }
+  // Returns the part of `rate` for each member that sends video.
+  std::optional<double> share_uplink(std::optional<double> rate) const;
   // Delays and losses around a stall of this host measure the stall, not the link.
   bool has_host_stalled(TimePoint now) const {
     return now - kTiming.convergence_time < endpoint_.get_stall_time();
@@ -133,9 +150,9 @@ class RateController {
   void update_downlink_pacers(TimePoint now);
 
   link::Endpoint& endpoint_;
-  const PeerTable& peers_;
   const AttachmentSet& attachments_;
   const double max_direct_bits_per_second_;
+  std::vector<Member> members_;
   congestion::CongestionController uplink_{congestion::Side::kSender};
   // Of the direct paths, while no relayed video shows the state of the uplink.
   congestion::PathClassifier path_classifier_;

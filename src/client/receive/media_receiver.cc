@@ -167,7 +167,8 @@ void MediaReceiver::report_video_outages(const Peer& sender, TrackMask delivered
   }
 }
 
-void MediaReceiver::report_loss(TimePoint now, const AttachmentSet& attachments) {
+void MediaReceiver::report_loss(TimePoint now, const AttachmentSet& attachments,
+                                const AttachedMember& member) {
   report_time_ = now + telemetry::kLossReportInterval;
   has_loss_ = false;
   for (const Peer& peer : peers_.list_peers()) report_video_outages(peer, sample_flows(now, peer));
@@ -179,9 +180,8 @@ void MediaReceiver::report_loss(TimePoint now, const AttachmentSet& attachments)
   has_loss_ |= !report.flows.empty();
   if (report.flows.empty() || status == nullptr || !status->accepts_loss_reports) return;
   // It shares a datagram with media or feedback. The next report repairs its loss.
-  session->send_record(now, wire::kLossReportRecord, {},
-                       Payload(telemetry::encode_loss_report(report)),
-                       {.deadline = now + 2 * link::kMaxFeedbackInterval});
+  member.send_loss_report(now, *session, telemetry::encode_loss_report(report),
+                          now + 2 * link::kMaxFeedbackInterval);
 }
 
 void MediaReceiver::handle_record(TimePoint now, Peer& sender, const wire::MediaRecord& record,

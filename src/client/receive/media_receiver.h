@@ -53,7 +53,7 @@ class MediaReceiver {
   TimePoint get_next_deadline() const { return next_deadline_; }
 
   // Samples all flows, and sends the loss report, if any, to the primary relay.
-  void report_loss(TimePoint now, const AttachmentSet& attachments);
+  void report_loss(TimePoint now, const AttachmentSet& attachments, const AttachedMember& member);
   // When report_loss is due. Without loss, that is no reason to wake up.
   TimePoint get_report_time() const { return report_time_; }
   TimePoint get_report_deadline() const { return has_loss_ ? report_time_ : kNever; }

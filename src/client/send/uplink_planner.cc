@@ -54,13 +54,14 @@ Demand UplinkPlanner::update_plan(TimePoint now, MemberId member, const Tracks& 
   const TransportMode mode = router_.get_mode();
   const bool has_relay = mode == TransportMode::kMixed || mode == TransportMode::kRelay;
   rate_controller_.set_direct_load(
-      now, {.demand = allocation.get_video_demand(),
-            .is_demand_assumed = has_unmeasured_video(request),
-            .audio_rate = allocation.audio_bits_per_second,
-            .relayed_video_rate = has_relay ? allocation.listed_bits_per_second : 0,
-            .has_relay = has_relay,
-            .has_copies = !request.direct_receivers.empty() || mode == TransportMode::kDirect,
-            .restricted_peers = find_restricted_peers(request)});
+      now, peers_,
+      {.demand = allocation.get_video_demand(),
+       .is_demand_assumed = has_unmeasured_video(request),
+       .audio_rate = allocation.audio_bits_per_second,
+       .relayed_video_rate = has_relay ? allocation.listed_bits_per_second : 0,
+       .has_relay = has_relay,
+       .has_copies = !request.direct_receivers.empty() || mode == TransportMode::kDirect,
+       .restricted_peers = find_restricted_peers(request)});
   if (const auto capacity = rate_controller_.get_uplink_capacity(); capacity != request.capacity) {
     request.capacity = capacity;
     allocation = allocate_uplink(request);

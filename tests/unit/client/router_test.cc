@@ -22,7 +22,8 @@ TEST_P(RouterTest, VideoForARemovedForwarderIsDropped) {
   PeerTable peers;
   const Peer* forwarder = peers.add_peer({.id = MemberId{1}});
   const PeerMask receivers = to_bit(peers.add_peer({.id = MemberId{2}})->slot);
-  Router router(peers, attachments, signer);
+  const AttachedMember member;
+  Router router(peers, attachments, member, signer);
   router.set_forwarder(forwarder, receivers);
   peers.remove_peer(forwarder->slot);
 
