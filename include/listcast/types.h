@@ -10,6 +10,8 @@
 #include <string_view>
 #include <vector>
 
+#include "listcast/member.h"
+
 namespace listcast {
 
 inline constexpr std::size_t kMaxPayloadBytes = 2048;
@@ -75,7 +77,8 @@ enum class RequestKind : std::uint8_t {
   kLeave,
   kSourceFilter,
   kReadMembership,
-  kRefreshToken
+  kRefreshToken,
+  kUpdateProfile,
 };
 
 enum class RequestOutcome : std::uint8_t {
@@ -116,6 +119,10 @@ struct MemberInfo {
   std::uint32_t member_id = 0;
   std::string identity;
   SourceFilter source_filter;
+  Grants grants = {};
+  Profile profile = {};
+  // What the backend has muted. Nobody receives these tracks, whatever the member sends.
+  SourceMask muted_sources = 0;
 
   bool operator==(const MemberInfo&) const = default;
 };
@@ -124,8 +131,10 @@ struct RosterInfo {
   // Identifies the call instance. A call name that is reused gets a new value.
   std::uint64_t call_id = 0;
   std::uint64_t version = 0;
-  // Includes the local member.
+  // Includes the local member, and no other hidden one.
   std::vector<MemberInfo> members;
+  // UTF-8 text that the backend has set for the call.
+  std::string metadata = {};
 };
 
 enum class MembershipState : std::uint8_t { kIdle, kJoining, kJoined, kLeaving };
@@ -143,11 +152,18 @@ enum class RemovalReason : std::uint8_t {
 
 enum class TrackKind : std::uint8_t { kAudio, kVideo };
 
+// Every track has a source, so no label escapes a mute of all sources of its kind.
+constexpr TrackSource classify_source(TrackKind kind, std::string_view label) {
+  const bool is_screen = label.starts_with("screen");
+  if (kind == TrackKind::kVideo) return is_screen ? TrackSource::kScreen : TrackSource::kCamera;
+  return is_screen ? TrackSource::kScreenAudio : TrackSource::kMicrophone;
+}
+
 struct TrackConfig {
   TrackKind kind = TrackKind::kAudio;
   // Opaque to Listcast, for example "opus" or "vp8".
   std::string codec;
-  // Opaque to Listcast, for example "camera" or "screen".
+  // For example "camera" or "screen". Only classify_source interprets it.
   std::string label;
   // Video tracks of one sender with the same nonzero group are encodings of one source. Each
   // receiver gets at most one of them.

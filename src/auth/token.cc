@@ -19,9 +19,13 @@ namespace {
 constexpr double kMaxUnixTime = 8e9;
 // Overrides `iat`.
 constexpr const char* kPreciseIssueClaim = "precise_iat";
+constexpr Duration kWebhookTokenLifetime = 5min;
+// Indexed by TrackSource.
+constexpr std::array<std::string_view, 4> kLiveKitSourceNames = {
+    "microphone", "camera", "screen_share", "screen_share_audio"};
 
-struct TokenError : std::runtime_error {
-  using std::runtime_error::runtime_error;
+struct TokenError : std::invalid_argument {
+  using std::invalid_argument::invalid_argument;
 };
 
 std::string describe_name_rule(std::string_view subject) {
@@ -119,14 +123,91 @@ WallTime read_time(const nlohmann::json& payload, const char* claim) {
   return WallTime(1ms * std::llround(1000 * std::clamp(value->get<double>(), 0.0, kMaxUnixTime)));
 }
 
+std::string read_text(const nlohmann::json& payload, const char* claim) {
+  const auto value = payload.find(claim);
+  if (value == payload.end() || value->is_null()) return "";
+  if (!value->is_string()) throw TokenError(fmt::format("token claim '{}' must be text", claim));
+  return *value;
+}
+
+std::optional<bool> read_optional_grant(const nlohmann::json& payload, const char* claim) {
+  if (!payload.contains(claim)) return std::nullopt;
+  return read_grant(payload, claim, false);
+}
+
+// `names` is indexed by TrackSource.
+SourceMask read_sources(const nlohmann::json& payload, const char* claim,
+                        std::span<const std::string_view> names) {
+  const auto list = payload.find(claim);
+  if (list == payload.end() || list->is_null()) return kAllSources;
+  SourceMask sources = 0;
+  size_t known_count = 0;
+  for (size_t index = 0; index < names.size(); ++index) {
+    const size_t count = std::count(list->begin(), list->end(), std::string(names[index]));
+    if (count > 0) sources |= to_mask(static_cast<TrackSource>(index));
+    known_count += count;
+  }
+  if (list->is_array() && known_count == list->size()) return sources;
+  throw TokenError(
+      fmt::format("token claim '{}' must be a list of some of {}", claim, fmt::join(names, ", ")));
+}
+
+Profile read_profile(const nlohmann::json& object) {
+  ProfileUpdate update{read_text(object, "name"), read_text(object, "metadata")};
+  const nlohmann::json attributes = object.value("attributes", nlohmann::json());
+  if (!attributes.is_null() && !attributes.is_object())
+    throw TokenError("token claim 'attributes' must be an object");
+  for (const auto& [key, value] : attributes.items()) {
+    if (!value.is_string()) throw TokenError("token claim 'attributes' must have text values");
+    update.attributes[key] = value;
+  }
+  if (!is_valid_update(update)) throw TokenError(describe_profile_limits());
+  Profile profile;
+  apply_update(update, profile);
+  return profile;
+}
+
+bool is_livekit_payload(const nlohmann::json& payload) {
+  return !payload.contains("call") && payload.contains("video") && payload["video"].is_object();
+}
+
+TokenClaims read_listcast_claims(const nlohmann::json& payload) {
+  const nlohmann::json profile = payload.value("profile", nlohmann::json());
+  return {.call = read_name(payload, "call"),
+          .grants = {read_grant(payload, "publish", true), read_grant(payload, "subscribe", true),
+                     read_grant(payload, "share_address", true),
+                     read_sources(payload, "publish_sources", kSourceNames),
+                     read_optional_grant(payload, "publish_data"),
+                     read_grant(payload, "update_profile", false),
+                     read_grant(payload, "hidden", false)},
+          .profile = profile.is_object() ? read_profile(profile) : Profile{}};
+}
+
+TokenClaims read_livekit_claims(const nlohmann::json& payload) {
+  const nlohmann::json& video = payload["video"];
+  if (!read_grant(video, "roomJoin", false))
+    throw TokenError("token lacks the grant 'video.roomJoin'");
+  const SourceMask sources = read_sources(video, "canPublishSources", kLiveKitSourceNames);
+  TokenClaims claims{
+      .call = read_name(video, "room"),
+      .grants = {.can_publish = read_grant(video, "canPublish", true),
+                 .can_subscribe = read_grant(video, "canSubscribe", true),
+                 // To LiveKit, an empty list is no restriction.
+                 .publish_sources = sources != 0 ? sources : kAllSources,
+                 .data_override = read_optional_grant(video, "canPublishData"),
+                 .can_update_profile = read_grant(video, "canUpdateOwnMetadata", false),
+                 .is_hidden = read_grant(video, "hidden", false)},
+      .profile = read_profile(payload)};
+  // LiveKit's SDKs write the time of issue as `nbf`, or else 0.
+  if (payload.contains("nbf") && read_time(payload, "nbf") != WallTime())
+    claims.issue_time = read_time(payload, "nbf");
+  return claims;
+}
+
 TokenClaims read_claims(const nlohmann::json& payload) {
-  const Grants defaults;
-  TokenClaims claims;
-  claims.call = read_name(payload, "call");
+  TokenClaims claims =
+      is_livekit_payload(payload) ? read_livekit_claims(payload) : read_listcast_claims(payload);
   claims.identity = read_name(payload, "sub");
-  claims.grants = {read_grant(payload, "publish", defaults.can_publish),
-                   read_grant(payload, "subscribe", defaults.can_subscribe),
-                   read_grant(payload, "share_address", defaults.can_share_address)};
   claims.expiry = std::chrono::floor<std::chrono::seconds>(read_time(payload, "exp"));
   for (const char* claim : {"iat", kPreciseIssueClaim}) {
     if (payload.contains(claim)) claims.issue_time = read_time(payload, claim);
@@ -146,18 +227,52 @@ void check_lifetime(const TokenClaims& claims, WallTime now, Duration max_lifeti
       count_seconds(lifetime), count_seconds(max_lifetime)));
 }
 
+// Checks all but the expiry and the claims of one format. Returns the index of the signing key too.
+std::pair<nlohmann::json, size_t> verify_payload(const std::vector<cluster::TokenKey>& keys,
+                                                 std::string_view token, WallTime now) {
+  check_syntax(token);
+  const auto key = std::ranges::find_if(
+      keys, [&](auto& candidate) { return has_valid_signature(candidate, token); });
+  if (key == keys.end())
+    throw TokenError("token signature is not HS256 with any of the cluster's token keys");
+  nlohmann::json payload = decode_payload(token);
+  check_critical_header(token);
+  check_audience(payload);
+  if (is_livekit_payload(payload) && read_text(payload, "iss") != key->id)
+    throw TokenError("token claim 'iss' must be the API key of the secret that signed it");
+  if (payload.contains("nbf")) {
+    if (const WallTime start = read_time(payload, "nbf"); start > now + kClockLeeway) {
+      throw TokenError(fmt::format("token is not valid for another {} s",  //
+                                   count_seconds(start - now)));
+    }
+  }
+  return {std::move(payload), key - keys.begin()};
+}
+
+std::string describe_expiry(WallTime expiry, WallTime now) {
+  return fmt::format("token expired {} s ago", count_seconds(now - expiry));
+}
+
+void add_optional_claims(const TokenClaims& claims, jwt::jwt_object& object) {
+  const Grants& grants = claims.grants;
+  const Profile& profile = claims.profile;
+  if (!is_valid_profile(profile)) throw std::invalid_argument(describe_profile_limits());
+  if (grants.publish_sources != kAllSources)
+    object.add_claim("publish_sources", list_source_names(grants.publish_sources));
+  if (grants.data_override) object.add_claim("publish_data", *grants.data_override);
+  if (grants.can_update_profile) object.add_claim("update_profile", true);
+  if (grants.is_hidden) object.add_claim("hidden", true);
+  if (profile == Profile{}) return;
+  object.add_claim("profile", nlohmann::json{{"name", profile.name},
+                                             {"metadata", profile.metadata},
+                                             {"attributes", profile.attributes}});
+}
+
 }  // namespace
 
 bool is_valid_name(std::string_view name) {
   if (name.empty() || name.size() > kMaxNameSize) return false;
-  if (std::ranges::any_of(name, absl::ascii_iscntrl)) return false;
-  if (std::ranges::all_of(name, absl::ascii_isascii)) return true;
-  try {
-    // The serializer rejects invalid UTF-8.
-    return !nlohmann::json(name).dump().empty();
-  } catch (const nlohmann::json::type_error&) {
-    return false;
-  }
+  return std::ranges::none_of(name, absl::ascii_iscntrl) && is_valid_utf8(name);
 }
 
 std::string create_token(const cluster::TokenKey& key, const TokenClaims& claims) {
@@ -179,37 +294,23 @@ std::string create_token(const cluster::TokenKey& key, const TokenClaims& claims
         .add_claim(kPreciseIssueClaim,
                    static_cast<double>(claims.issue_time->time_since_epoch() / 1ms) / 1000);
   }
-  return object.signature();
+  add_optional_claims(claims, object);
+  std::string token = object.signature();
+  check_syntax(token);
+  return token;
 }
 
 TokenResult verify_token(const std::vector<cluster::TokenKey>& keys, std::string_view token,
                          WallTime now, Duration max_lifetime) {
   try {
-    check_syntax(token);
-    const auto signing_key =
-        std::ranges::find_if(keys, [&](auto& key) { return has_valid_signature(key, token); });
-    if (signing_key == keys.end()) {
-      throw TokenError("token signature is not HS256 with any of the cluster's token keys");
-    }
-    const nlohmann::json payload = decode_payload(token);
-    check_critical_header(token);
-    check_audience(payload);
+    const auto [payload, key_index] = verify_payload(keys, token, now);
     TokenClaims claims = read_claims(payload);
     if (!is_admissible_name(claims.call) || !is_admissible_name(claims.identity))
       throw TokenError(describe_name_rule("token claims 'call' and 'sub'"));
-    if (payload.contains("nbf")) {
-      if (const WallTime start = read_time(payload, "nbf"); start > now + kClockLeeway) {
-        throw TokenError(fmt::format("token is not valid for another {} s",  //
-                                     count_seconds(start - now)));
-      }
-    }
     check_lifetime(claims, now, max_lifetime);
-    if (claims.expiry <= now) {
-      return {.error = fmt::format("token expired {} s ago", count_seconds(now - claims.expiry)),
-              .is_expired = true};
-    }
-    return {.claims = std::move(claims),
-            .key_index = static_cast<size_t>(signing_key - keys.begin())};
+    if (claims.expiry <= now)
+      return {.error = describe_expiry(claims.expiry, now), .is_expired = true};
+    return {.claims = std::move(claims), .key_index = key_index};
   } catch (const TokenError& error) {
     return {.error = error.what()};
   }
@@ -222,6 +323,29 @@ TokenResult parse_token(std::string_view token) {
   } catch (const TokenError& error) {
     return {.error = error.what()};
   }
+}
+
+ServiceGrants verify_service_token(const std::vector<cluster::TokenKey>& keys,
+                                   std::string_view token, WallTime now) {
+  const nlohmann::json payload = verify_payload(keys, token, now).first;
+  if (!is_livekit_payload(payload)) throw TokenError("token lacks LiveKit's claim 'video'");
+  if (const WallTime expiry = read_time(payload, "exp"); expiry <= now)
+    throw TokenError(describe_expiry(expiry, now));
+  const nlohmann::json& video = payload["video"];
+  return {read_grant(video, "roomCreate", false), read_grant(video, "roomList", false),
+          read_grant(video, "roomAdmin", false) ? read_text(video, "room") : ""};
+}
+
+std::string create_webhook_token(const cluster::TokenKey& key, std::string_view body,
+                                 WallTime now) {
+  std::array<uint8_t, crypto_hash_sha256_BYTES> digest{};
+  crypto_hash_sha256(digest.data(), as_bytes(body).data(), body.size());
+  jwt::jwt_object object{jwt::params::algorithm("HS256"), jwt::params::secret(key.secret)};
+  object.add_claim("iss", key.id)
+      .add_claim("nbf", (now - kClockLeeway).time_since_epoch() / 1s)
+      .add_claim("exp", (now + kWebhookTokenLifetime).time_since_epoch() / 1s)
+      .add_claim("sha256", absl::Base64Escape(std::string(as_text(digest))));
+  return object.signature();
 }
 
 }  // namespace listcast::auth

@@ -1,7 +1,7 @@
 // Access tokens: HS256 JWTs that a backend mints and the directory verifies.
 //
-// Claims: `call` (call name), `sub` (identity), `exp`, and optionally `iat`, `nbf`, `aud` and the
-// booleans `publish`, `subscribe` and `share_address`. Any configured key may have signed it.
+// A token has Listcast's claims (docs/directory.md) or LiveKit's (docs/livekit.md). Any configured
+// key may have signed it. LiveKit's API key is that key's id.
 #pragma once
 
 #include <optional>
@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "auth/profile.h"
 #include "base/time.h"
 #include "cluster/cluster_keys.h"
 
@@ -24,15 +25,7 @@ inline constexpr Duration kClockLeeway = 60s;
 // A token that has an `aud` claim must list this audience.
 inline constexpr const char* kAudience = "listcast";
 
-// The defaults apply to a token without the claim.
-struct Grants {
-  bool can_publish = true;
-  bool can_subscribe = true;
-  // Whether other members may learn this member's address, for direct delivery.
-  bool can_share_address = true;
-
-  friend bool operator==(const Grants&, const Grants&) = default;
-};
+using listcast::Grants;
 
 struct TokenClaims {
   std::string call;
@@ -42,6 +35,8 @@ struct TokenClaims {
   WallTime expiry;
   // Rounded to milliseconds. It decides whether a kick has revoked the token.
   std::optional<WallTime> issue_time;
+  // The member's profile at its join.
+  Profile profile;
 };
 
 // Holds either `claims` or an `error` that names the cause.
@@ -68,5 +63,21 @@ TokenResult verify_token(const std::vector<cluster::TokenKey>& keys, std::string
 
 // Reads the claims without checking the signature or the expiry, as a client does.
 TokenResult parse_token(std::string_view token);
+
+// What a LiveKit token lets its bearer do with the RoomService.
+struct ServiceGrants {
+  bool can_create_calls = false;
+  bool can_list_calls = false;
+  // The call whose members it may read and change, or empty.
+  std::string administered_call;
+};
+
+// Throws std::invalid_argument with the cause, unless one of `keys` has signed `token` and it is
+// valid at `now`.
+ServiceGrants verify_service_token(const std::vector<cluster::TokenKey>& keys,
+                                   std::string_view token, WallTime now);
+
+// Returns the JWT with which LiveKit's SDKs verify a webhook request.
+std::string create_webhook_token(const cluster::TokenKey& key, std::string_view body, WallTime now);
 
 }  // namespace listcast::auth

@@ -39,9 +39,10 @@ json format_roster(const membership::Roster& roster) {
 
 json format_event(const directory::CallEvent& event) {
   using Type = directory::CallEvent::Type;
-  constexpr std::array kTypeNames = {"member.joined", "member.left", "call.ended"};
+  constexpr std::array kTypeNames = {"member.joined", "member.left", "call.ended", "call.created"};
   // These never repeat the type of an event that was sent before a restore.
-  constexpr std::array kLostTypeNames = {"member.joined", "member.lost", "call.lost"};
+  constexpr std::array kLostTypeNames = {"member.joined", "member.lost", "call.lost",
+                                         "call.created"};
   const std::string call_id = telemetry::format_call_id(event.call_id);
   std::string id = fmt::format("{}-{}", call_id, event.sequence);
   if (event.id_suffix != 0) id += fmt::format("-{:08x}", event.id_suffix);
@@ -52,6 +53,7 @@ json format_event(const directory::CallEvent& event) {
       {"call_id", call_id},
       {"sequence", event.sequence},
       {"time_ms", event.time_ms}};
+  if (event.type == Type::kCallCreated) return result;
   if (event.type != Type::kCallEnded) {
     result["member_id"] = to_integer(event.member_id);
     result["identity"] = event.identity;

@@ -16,7 +16,9 @@ enum class TrackId : uint8_t {};
 
 inline constexpr RelayId kNoRelay{0};
 inline constexpr uint16_t kMaxRelayId = 4095;
-inline constexpr size_t kMaxCallSize = 12;
+inline constexpr size_t kMaxVisibleMemberCount = 12;
+inline constexpr size_t kMaxHiddenMemberCount = 4;
+inline constexpr size_t kMaxCallSize = kMaxVisibleMemberCount + kMaxHiddenMemberCount;
 
 // Returns the integer behind an identifier or enumerator.
 template <typename Enum>

@@ -60,6 +60,7 @@ void LocalCluster::apply_cluster_file() {
   } else {
     cluster::check_directory_reload(config_, config);
   }
+  write_livekit_environment(state_directory_, config);
   config_ = std::move(config);
   const std::vector<NodeSummary> nodes = list_nodes(config_);
   for (auto& [name, process] : processes_) {

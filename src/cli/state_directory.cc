@@ -69,6 +69,22 @@ fs::path get_node_log_file(const fs::path& directory, const std::string& node_na
   return directory / "logs" / (node_name + ".log");
 }
 
+void write_livekit_environment(const fs::path& directory, const cluster::ClusterConfig& config) {
+  const fs::path file = directory / "livekit.env";
+  const cluster::ClusterKeys keys = cluster::load_cluster_keys(directory / kKeysFileName);
+  if (config.gateways.empty() || keys.token.empty()) {
+    fs::remove(file);
+    return;
+  }
+  // "http" becomes "ws", and "https" becomes "wss".
+  const std::string url = config.gateways.front().get_url().replace(0, 4, "ws");
+  cluster::write_text_file(
+      file,
+      fmt::format("LIVEKIT_URL={}\nLIVEKIT_API_KEY={}\nLIVEKIT_API_SECRET={}\n", url,
+                  keys.token.front().id, keys.token.front().secret),
+      fs::perms::owner_read | fs::perms::owner_write);
+}
+
 void replace_generated_cluster(const fs::path& directory, const cluster::ClusterConfig& config,
                                const cluster::ClusterKeys& keys) {
   const std::set<fs::path> generated_paths =

@@ -18,6 +18,11 @@ std::filesystem::path get_node_data_directory(const std::filesystem::path& direc
 std::filesystem::path get_node_log_file(const std::filesystem::path& directory,
                                         const std::string& node_name);
 
+// Writes livekit.env, which points LiveKit's SDKs to the first gateway. Removes it if there is
+// none.
+void write_livekit_environment(const std::filesystem::path& directory,
+                               const cluster::ClusterConfig& config);
+
 // Writes a new cluster's files, and removes the cluster that an earlier call wrote, with its data
 // and logs. Throws a CommandError, having changed nothing, if any other file would be replaced.
 void replace_generated_cluster(const std::filesystem::path& directory,

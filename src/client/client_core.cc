@@ -70,6 +70,10 @@ ErrorCode ClientCore::refresh_token(TimePoint now, std::string token) {
   return implementation_->refresh_token(now, std::move(token));
 }
 
+RequestId ClientCore::update_profile(TimePoint now, const ProfileUpdate& update) {
+  return implementation_->update_profile(now, update);
+}
+
 void ClientCore::set_topology(TimePoint now, std::shared_ptr<const topology::Topology> topology) {
   implementation_->set_topology(now, std::move(topology));
 }
@@ -262,6 +266,15 @@ std::optional<std::uint32_t> ClientCore::get_member_id() const {
 
 const RosterInfo& ClientCore::get_roster() const {
   return implementation_->roster;
+}
+
+const membership::Roster* ClientCore::find_directory_roster() const {
+  const membership::DirectoryClient* directory = implementation_->find_directory_client();
+  return directory != nullptr ? &directory->get_roster() : nullptr;
+}
+
+membership::RemovalReason ClientCore::get_removal_reason() const {
+  return implementation_->removal_reason;
 }
 
 const SourceFilter& ClientCore::get_source_filter() const {

@@ -14,6 +14,7 @@
 #include "base/time.h"
 #include "client/common/event.h"
 #include "listcast/types.h"
+#include "membership/roster.h"
 
 namespace listcast::congestion {
 struct Demand;
@@ -107,6 +108,8 @@ class ClientCore {
   // See Client::request_token_refresh and Client::refresh_token.
   RequestId request_token_refresh(TimePoint now, std::string token);
   ErrorCode refresh_token(TimePoint now, std::string token);
+  // Changes the member's own profile, which needs Grants::can_update_profile.
+  RequestId update_profile(TimePoint now, const ProfileUpdate& update);
   // Adopts a newer cluster file without a rejoin, and leaves relays that it no longer lists.
   void set_topology(TimePoint now, std::shared_ptr<const topology::Topology> topology);
 
@@ -182,6 +185,10 @@ class ClientCore {
   std::optional<std::uint32_t> get_member_id() const;
   // Empty unless the state is kJoined.
   const RosterInfo& get_roster() const;
+  // The same with the hidden members and the call's settings. Null unless the state is kJoined.
+  const membership::Roster* find_directory_roster() const;
+  // Why the directory has last removed this client.
+  membership::RemovalReason get_removal_reason() const;
   // Absent unless the roster lists the member.
   std::optional<auth::Grants> find_grants(std::uint32_t member_id) const;
   const SourceFilter& get_source_filter() const;

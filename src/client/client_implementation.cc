@@ -202,6 +202,15 @@ RequestId ClientCore::Implementation::request_token_refresh(TimePoint now, std::
                           "the client is not joined; its next join presents the token");
 }
 
+RequestId ClientCore::Implementation::update_profile(TimePoint now, const ProfileUpdate& update) {
+  if (current_ == nullptr) {
+    return complete_locally(RequestKind::kUpdateProfile, ErrorCode::kNotJoined,
+                            "the client is not joined");
+  }
+  return track_request(*current_, current_->directory.update_profile(now, update),
+                       RequestKind::kUpdateProfile);
+}
+
 void ClientCore::Implementation::apply_token_verdict(const std::string& token,
                                                      const RequestResult& result) {
   if (token.empty()) return;
@@ -359,6 +368,7 @@ void ClientCore::Implementation::process_events(TimePoint now) {
           linger_end_time_ = now + kLingerDuration;
         }
         end_membership(now);
+        removal_reason = removal->reason;
         events_.push_event(to_public_reason(removal->reason));
       } else if (std::holds_alternative<membership::DirectoryUnreachable>(*event)) {
         membership.media_session->resend_state(now);
@@ -464,7 +474,7 @@ bool ClientCore::Implementation::adopt_roster(TimePoint now) {
   if (!std::exchange(current_->is_joined, true) && delivered_target_bit_rate_ != kUnlimitedBitRate)
     events_.push_event(TargetBitRate{kUnlimitedBitRate});
   current_->media_session->apply_roster(now);
-  roster = to_public_roster(directory.get_roster());
+  roster = to_public_roster(directory.get_roster(), directory.get_member_id());
   return true;
 }
 

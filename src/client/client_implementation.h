@@ -30,6 +30,7 @@ class ClientCore::Implementation final : private SharedPort::Client {
   RequestId set_source_filter(TimePoint now, const membership::SourceFilter& filter);
   RequestId request_token_refresh(TimePoint now, std::string token);
   ErrorCode refresh_token(TimePoint now, std::string token);
+  RequestId update_profile(TimePoint now, const ProfileUpdate& update);
   void set_topology(TimePoint now, std::shared_ptr<const topology::Topology> topology);
   // Call it after changing `settings`.
   void apply_settings(TimePoint now);
@@ -46,6 +47,7 @@ class ClientCore::Implementation final : private SharedPort::Client {
   SourceFilter public_source_filter;
   ClientStatistics statistics;
   uint64_t last_data_id = 0;
+  membership::RemovalReason removal_reason = membership::RemovalReason::kUnknown;
 
  private:
   struct OpenRequest {

@@ -15,9 +15,14 @@ ErrorCode to_error_code(membership::RefusalReason reason) {
       return ErrorCode::kCallFull;
     case kNoMajority:
     case kOverloaded:
+    case kOutdatedReplica:
       return ErrorCode::kDirectoryUnavailable;
     case kNotMember:
       return ErrorCode::kNotJoined;
+    case kPermissionDenied:
+      return ErrorCode::kPermissionDenied;
+    case kTooLarge:
+      return ErrorCode::kPayloadTooLarge;
     case kInvalidRequest:
       break;
   }
@@ -47,11 +52,12 @@ membership::SourceFilter to_directory_filter(SourceFilter filter) {
           std::move(filter.identities)};
 }
 
-RosterInfo to_public_roster(const membership::Roster& roster) {
-  RosterInfo info{to_integer(roster.call_id), roster.version};
+RosterInfo to_public_roster(const membership::Roster& roster, MemberId own_id) {
+  RosterInfo info{to_integer(roster.call_id), roster.version, {}, roster.settings.metadata};
   for (const membership::Member& member : roster.members) {
-    info.members.push_back(
-        {to_integer(member.id), member.identity, to_public_filter(member.filter)});
+    if (member.grants.is_hidden && member.id != own_id) continue;
+    info.members.push_back({to_integer(member.id), member.identity, to_public_filter(member.filter),
+                            member.grants, member.profile, member.muted_sources});
   }
   return info;
 }

@@ -11,6 +11,6 @@ RequestOutcome to_public_outcome(membership::Outcome outcome);
 RemovalReason to_public_reason(membership::RemovalReason reason);
 SourceFilter to_public_filter(const membership::SourceFilter& filter);
 membership::SourceFilter to_directory_filter(SourceFilter filter);
-RosterInfo to_public_roster(const membership::Roster& roster);
+RosterInfo to_public_roster(const membership::Roster& roster, MemberId own_id);
 
 }  // namespace listcast::client

@@ -15,6 +15,10 @@ void Acceptor::handle_vote_request(NodeIndex sender, Shard& shard,
     return send_vote(sender, std::move(vote), false);
   }
 
+  if (!network_.keeps_room_state(sender)) {
+    const Register* held = shard.find_register(call_name);
+    if (held != nullptr && held->value && held->value->has_room_state()) return;
+  }
   store_.observe_counter(ballot.counter + request.prepares_next());
   Register* entry = ballot.counter > shard.promised_counter
                         ? &store_.get_or_create_register(shard, call_name)
@@ -36,7 +40,7 @@ void Acceptor::handle_vote_request(NodeIndex sender, Shard& shard,
       if (value == nullptr) return;
       store_.adopt_value(shard, call_name, ballot, std::move(value));
     }
-    entry->vote_counter = ballot.counter;
+    store_.record_vote(shard, call_name, *entry);
     vote.set_has_promised_next(request.prepares_next());
     return send_vote(sender, std::move(vote), true);
   }

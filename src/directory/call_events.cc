@@ -95,6 +95,7 @@ CallEvent decode_event(std::string_view register_name, const proto::CallEvent& e
           .earliest_end_ms = decode_time(event.earliest_end_ms()),
           .member_id = MemberId{event.member_id()},
           .identity = event.identity(),
+          .display_name = event.display_name(),
           .reason = membership::decode_removal_reason(event.reason())};
 }
 

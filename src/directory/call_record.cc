@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "directory/call_events.h"
+#include "directory/moderation.h"
 #include "membership/protocol.h"
 #include "membership/roster_codec.h"
 
@@ -50,6 +51,7 @@ CallRecord::CallRecord(const std::string& call_name, Base base, uint64_t version
       base_age_(base.age),
       may_be_restored_(base.may_be_restored),
       min_issue_time_ms_(base.min_issue_time_ms),
+      accepts_room_state_(base.accepts_room_state || base_->has_room_state()),
       version_(version),
       records_events_(records_events),
       now_(now),
@@ -68,14 +70,25 @@ OperationResult CallRecord::apply_operation(const Operation& operation) {
       operation.kind != Kind::kEraseEvents && get_roster().members.empty()) {
     return {Status::kRefused, RefusalReason::kNoMajority};
   }
+  if (const int64_t end_ms = get_value().scheduled_end_ms();
+      end_ms != 0 && WallTime(1ms * end_ms) <= clock_.now) {
+    begin_change();
+    last_reason_ = RemovalReason::kExpired;
+    end_call();
+  }
   OperationResult result = dispatch_operation(operation);
-  if (had_members && get_value().members().empty())
-    add_event(CallEvent::Type::kCallEnded, nullptr, value_.start_ms(), value_.earliest_start_ms());
+  if (!had_members || !get_value().members().empty()) return result;
+  const membership::CallSettings& settings = get_roster().settings;
+  if (settings.is_created() && operation.kind != Kind::kEnd) {
+    schedule_end(settings.departure_timeout_s);
+  } else {
+    end_call();
+  }
   return result;
 }
 
 bool CallRecord::restore_call(int64_t backup_time_ms, bool keeps_members) {
-  if (get_roster().members.empty()) return false;
+  if (!get_roster().is_active()) return false;
   // A 0 would mean that the member is confirmed.
   const int64_t presence_ms = std::max({backup_time_ms, base_->change_ms(), int64_t{1}});
   begin_change();
@@ -86,7 +99,8 @@ bool CallRecord::restore_call(int64_t backup_time_ms, bool keeps_members) {
   for (proto::MemberSecret& member : *value_.mutable_members()) {
     if (member.restored_presence_ms() == 0) member.set_restored_presence_ms(presence_ms);
   }
-  return keeps_members || apply_operation({.kind = Kind::kEnd}).status == Status::kSaved;
+  if (!keeps_members) apply_operation({.kind = Kind::kEnd});
+  return true;
 }
 
 OperationResult CallRecord::dispatch_operation(const Operation& operation) {
@@ -128,7 +142,7 @@ OperationResult CallRecord::dispatch_operation(const Operation& operation) {
       if (base_->version() < operation.held_version && operation.held_version < version_)
         begin_change();
       // This stores their ages. Daily restarts would otherwise keep an ended call for good.
-      if (base_->members().empty() && !base_->revocations().empty() &&
+      if (!is_active(*base_) && !base_->revocations().empty() &&
           base_age_ >= membership::kPurgeInterval)
         begin_change();
       break;
@@ -147,6 +161,12 @@ OperationResult CallRecord::dispatch_operation(const Operation& operation) {
     case Kind::kExpire:
     case Kind::kRetireTokenKey:
       return apply_removal(operation);
+    case Kind::kUpdateProfile:
+      return apply_profile_update(operation);
+    case Kind::kUpdateMember:
+    case Kind::kUpdateCall:
+    case Kind::kCreateCall:
+      return apply_backend_update(operation);
   }
   return {Status::kSaved};
 }
@@ -166,6 +186,14 @@ ValuePointer CallRecord::build_value() {
   roster.call_name = call_name_;
   roster.call_id = CallId{value_.call_id()};
   roster.version = version_;
+  roster.start_time_s = roster.is_active() ? value_.start_ms() / 1000 : 0;
+  for (const proto::MemberSecret& secret : value_.members()) {
+    if (Member* member = roster.find_member(MemberId{secret.member_id()}))
+      member->join_time_s = secret.join_ms() / 1000;
+  }
+  value_.set_has_room_state(roster.settings != membership::CallSettings{} ||
+                            !value_.moderations().empty() ||
+                            std::ranges::any_of(roster.members, has_room_state));
   value_.set_roster(encode_roster(roster));
   value_.set_version(version_);
   value_.set_change_ms(clock_.now.time_since_epoch() / 1ms);
@@ -218,36 +246,33 @@ OperationResult CallRecord::apply_join(const Operation& operation) {
   if (has_revoked_token(operation)) return refuse_join(operation, RefusalReason::kInvalidToken);
 
   membership::Roster& roster = get_roster();
-  const Member* predecessor = roster.find_identity(operation.member.identity);
-  if (predecessor == nullptr && roster.members.size() >= kMaxCallSize) {
-    const auto silent = std::ranges::find_if(
-        roster.members, [&](const Member& member) { return is_silent(member, operation); });
+  Member joiner = operation.member;
+  apply_moderation(get_value(), operation.token, joiner);
+  if (const RefusalReason reason = check_member(joiner); reason != RefusalReason::kNone)
+    return refuse_join(operation, reason);
+  const Member* predecessor = roster.find_identity(joiner.identity);
+  if (predecessor != nullptr && has_joined_later(predecessor->id, operation))
+    return refuse_join(operation, RefusalReason::kNotMember);
+  const bool starts_call = !roster.is_active();
+  const bool is_hidden = joiner.grants.is_hidden;
+  if ((predecessor == nullptr || predecessor->grants.is_hidden != is_hidden) &&
+      !roster.has_free_slot(is_hidden)) {
+    const auto silent = std::ranges::find_if(roster.members, [&](const Member& member) {
+      return member.grants.is_hidden == is_hidden && is_silent(member, operation);
+    });
     if (silent == roster.members.end()) return refuse_join(operation, RefusalReason::kCallFull);
     remove_member(silent->id, RemovalReason::kExpired, 0);
-  }
-  if (predecessor != nullptr && has_joined_later(predecessor->id, operation)) {
-    return refuse_join(operation, RefusalReason::kNotMember);
+    predecessor = roster.find_identity(joiner.identity);
   }
   begin_change();
-  const bool starts_call = roster.members.empty();
-  if (starts_call) {
-    // Former members may not see the new instance's roster.
-    for (proto::Departure& departure : *value_.mutable_departures())
-      departure.set_is_of_ended_call(true);
-    value_.set_call_id(random_());
-    value_.set_last_member_id(0);
-    value_.set_last_event_sequence(0);
-    value_.set_last_event_ms(0);
-    value_.set_event_id_suffix(0);
-    value_.clear_earliest_start_ms();
-    roster.removals.clear();
-  }
+  if (starts_call) start_call();
   if (predecessor != nullptr) remove_member(predecessor->id, RemovalReason::kReplaced, 0);
   proto::TokenTimes token = take_departed_token_times(value_, operation.identity_hash);
   merge_token_times(token, operation.token);
 
   value_.set_last_member_id(value_.last_member_id() + 1);
-  Member& member = roster.members.emplace_back(operation.member);
+  value_.clear_scheduled_end_ms();
+  Member& member = roster.members.emplace_back(std::move(joiner));
   member.id = MemberId{value_.last_member_id()};
   restrict_address(member, operation.source_address);
   proto::MemberSecret& secret = *value_.add_members();
@@ -304,15 +329,19 @@ OperationResult CallRecord::apply_member_update(const Operation& operation) {
   const proto::MemberSecret* secret = find_member(get_value(), operation.requester);
   // The answer tells a former member of its removal.
   if (secret == nullptr) return {Status::kSaved};
-  std::vector<Member>& members = get_roster().members;
-  const auto member = std::ranges::find(members, MemberId{secret->member_id()}, &Member::id);
-  if (member == members.end()) return {Status::kSaved};
+  Member* member = get_roster().find_member(MemberId{secret->member_id()});
+  if (member == nullptr) return {Status::kSaved};
 
   const Member& update = operation.member;
   if (operation.kind == Kind::kSetFilter) {
     if (update.filter_version <= member->filter_version) return {Status::kSaved};
-    member->filter = update.filter;
-    member->filter_version = update.filter_version;
+    Member updated = *member;
+    updated.filter = update.filter;
+    updated.filter_version = update.filter_version;
+    // The member applies its filter itself, and retries until the roster has space.
+    if (check_member(updated) != RefusalReason::kNone)
+      return {Status::kRefused, RefusalReason::kOverloaded};
+    *member = std::move(updated);
   } else if (operation.kind == Kind::kSetLocators) {
     const bool is_moved = secret->address() != membership::encode_address(operation.source_address);
     if (update.locators.version < member->locators.version ||
@@ -322,7 +351,11 @@ OperationResult CallRecord::apply_member_update(const Operation& operation) {
     edit_member(operation.requester)
         .set_has_home_site(std::exchange(member->locators.has_home_site, false));
   } else {
-    member->grants = update.grants;
+    Member refreshed = update;
+    apply_moderation(get_value(), operation.token, refreshed);
+    // The member keeps the kind of slot that it has joined with.
+    refreshed.grants.is_hidden = member->grants.is_hidden;
+    member->grants = refreshed.grants;
   }
   proto::MemberSecret& changed = edit_member(operation.requester);
   restrict_address(*member, operation.source_address);
@@ -356,6 +389,7 @@ OperationResult CallRecord::apply_refresh(const Operation& operation) {
        has_revoked_token(operation) || sequence == secret->refused_token_sequence())) {
     reason = RefusalReason::kInvalidToken;
   }
+  if (reason == RefusalReason::kNone) reason = check_member({.grants = operation.member.grants});
   if (reason == RefusalReason::kNone) {
     if (sequence < secret->token_sequence()) return {Status::kSaved};
     return apply_member_update(operation);
@@ -376,9 +410,8 @@ OperationResult CallRecord::apply_repeated_refresh(const Operation& operation) {
   const bool is_lost = operation.token_sequence != 0
                            ? operation.token_sequence > secret->token_sequence()
                            : get_order(operation.token) > get_order(secret->token());
-  std::vector<Member>& members = get_roster().members;
-  const auto member = std::ranges::find(members, MemberId{secret->member_id()}, &Member::id);
-  if (!is_lost || member == members.end()) return {Status::kSaved};
+  Member* member = get_roster().find_member(MemberId{secret->member_id()});
+  if (!is_lost || member == nullptr) return {Status::kSaved};
   if (operation.token_refusal == RefusalReason::kNone &&
       member->identity == operation.member.identity && !has_revoked_token(operation)) {
     Operation refresh = operation;
@@ -389,13 +422,18 @@ OperationResult CallRecord::apply_repeated_refresh(const Operation& operation) {
   member->grants.can_publish &= operation.member.grants.can_publish;
   member->grants.can_subscribe &= operation.member.grants.can_subscribe;
   member->grants.can_share_address &= operation.member.grants.can_share_address;
+  member->grants.publish_sources &= operation.member.grants.publish_sources;
+  member->grants.can_update_profile &= operation.member.grants.can_update_profile;
+  if (member->grants.can_publish_data() && !operation.member.grants.can_publish_data())
+    member->grants.data_override = false;
   restrict_address(*member, operation.source_address);
   return {.status = Status::kSaved, .is_change = true};
 }
 
 OperationResult CallRecord::apply_removal(const Operation& operation) {
-  if (operation.requester != 0 && std::ranges::count(get_value().departures(), operation.requester,
-                                                     &proto::Departure::request_nonce) > 0) {
+  if (operation.requester != 0 && (std::ranges::count(get_value().departures(), operation.requester,
+                                                      &proto::Departure::request_nonce) > 0 ||
+                                   has_update_nonce(operation))) {
     return {Status::kSaved};
   }
   const auto is_selected = [&](const Member& member) {
@@ -414,7 +452,13 @@ OperationResult CallRecord::apply_removal(const Operation& operation) {
   }
   if (selected.empty()) {
     if (operation.kind == Kind::kKick) return kick_non_member(operation);
-    return {Status::kRefused, RefusalReason::kNotMember};
+    if (operation.kind != Kind::kEnd || !is_active(get_value()))
+      return {Status::kRefused, RefusalReason::kNotMember};
+    begin_change();
+    last_reason_ = RemovalReason::kCallEnded;
+    end_call();
+    add_update_nonce(operation);
+    return {.status = Status::kSaved, .is_change = true};
   }
   const RemovalReason reason = operation.kind == Kind::kKick  ? RemovalReason::kKicked
                                : operation.kind == Kind::kEnd ? RemovalReason::kCallEnded
@@ -439,6 +483,26 @@ OperationResult CallRecord::kick_non_member(const Operation& operation) {
   revoke_tokens(value_, identity_hash,
                 take_departed_token_times(value_, static_cast<uint32_t>(identity_hash)), clock_);
   return {.status = Status::kRefused, .reason = RefusalReason::kNotMember, .is_change = true};
+}
+
+void CallRecord::start_call() {
+  // Former members may not see the new instance's roster.
+  for (proto::Departure& departure : *value_.mutable_departures())
+    departure.set_is_of_ended_call(true);
+  value_.set_call_id(random_());
+  value_.set_last_member_id(0);
+  value_.set_last_event_sequence(0);
+  value_.set_last_event_ms(0);
+  value_.set_event_id_suffix(0);
+  value_.clear_earliest_start_ms();
+  get_roster().removals.clear();
+}
+
+void CallRecord::end_call() {
+  add_event(CallEvent::Type::kCallEnded, nullptr, value_.start_ms(), value_.earliest_start_ms());
+  get_roster().settings = {};
+  value_.clear_scheduled_end_ms();
+  value_.clear_moderations();
 }
 
 void CallRecord::remove_member(MemberId id, RemovalReason reason, uint64_t request_nonce) {
@@ -479,13 +543,14 @@ int64_t CallRecord::add_event(CallEvent::Type type, const Member* member, int64_
   event.set_version(version_);
   event.set_start_ms(start_ms);
   event.set_earliest_start_ms(earliest_start_ms);
-  if (type != CallEvent::Type::kMemberJoined) {
+  if (type == CallEvent::Type::kMemberLeft || type == CallEvent::Type::kCallEnded) {
     event.set_reason(to_integer(last_reason_));
     event.set_earliest_end_ms(earliest_end_ms_);
   }
   if (member != nullptr) {
     event.set_member_id(to_integer(member->id));
     event.set_identity(member->identity);
+    event.set_display_name(member->profile.name);
   }
   if (records_events_) *value_.add_events() = std::move(event);
   return value_.last_event_ms();

@@ -14,6 +14,9 @@ const proto::MemberSecret* find_member(const proto::CallValue& value, uint64_t i
 // before 0.5.0 saved that token.
 uint32_t get_token_key(const proto::MemberSecret& member);
 
+// Whether `member` has state that release 0.5.0 does not know.
+bool has_room_state(const membership::Member& member);
+
 // Applies operations to a copy of one call's value.
 class CallRecord {
  public:
@@ -27,6 +30,8 @@ class CallRecord {
     bool may_be_restored = false;
     // See Shard.
     int64_t min_issue_time_ms = 0;
+    // Whether an operation may add room state. See CallValue.has_room_state.
+    bool accepts_room_state = true;
   };
 
   // A change gets `version`, which is above the base's.
@@ -35,8 +40,8 @@ class CallRecord {
 
   // Leaves OperationResult::commit unset.
   OperationResult apply_operation(const Operation& operation);
-  // For a base with members, from a backup that was current at `backup_time_ms` or at its latest
-  // change. Returns false if its roster cannot be decoded.
+  // For the base of an active call, from a backup that was current at `backup_time_ms` or at its
+  // latest change. Returns false if its roster cannot be decoded.
   bool restore_call(int64_t backup_time_ms, bool keeps_members);
   // Returns the new value, or the base if nothing changed.
   ValuePointer build_value();
@@ -61,6 +66,20 @@ class CallRecord {
   OperationResult apply_removal(const Operation& operation);
   OperationResult kick_non_member(const Operation& operation);
 
+  OperationResult apply_profile_update(const Operation& operation);
+  OperationResult apply_backend_update(const Operation& operation);
+  bool has_update_nonce(const Operation& operation) const;
+  void add_update_nonce(const Operation& operation);
+  // Both change nothing unless they return kNone.
+  membership::RefusalReason update_member(const Operation& operation);
+  membership::RefusalReason update_call(const Operation& operation);
+  // Returns why the roster cannot have `member` in place of the one with its identity, or kNone.
+  membership::RefusalReason check_member(const membership::Member& member);
+
+  // All three follow begin_change.
+  void start_call();
+  void schedule_end(uint32_t timeout_s);
+  void end_call();
   void remove_member(MemberId id, membership::RemovalReason reason, uint64_t request_nonce);
   // Returns the time of the event. `member` is null for the end of the call, which has the reason
   // and the end times of the latest removal. See proto::CallEvent for the start times.
@@ -81,6 +100,7 @@ class CallRecord {
   const Duration base_age_;
   const bool may_be_restored_;
   const int64_t min_issue_time_ms_;
+  const bool accepts_room_state_;
   const uint64_t version_;
   const bool records_events_;
   const TimePoint now_;

@@ -13,4 +13,9 @@ using ValuePointer = std::shared_ptr<const proto::CallValue>;
 // Returns null if `bytes` is empty or malformed.
 ValuePointer parse_value(std::string_view bytes);
 
+// See membership::Roster::is_active.
+inline bool is_active(const proto::CallValue& value) {
+  return value.members_size() > 0 || value.scheduled_end_ms() != 0;
+}
+
 }  // namespace listcast::directory

@@ -5,12 +5,14 @@
 #include "auth/ticket.h"
 #include "directory/call_record.h"
 #include "directory/revocation.h"
+#include "listcast/types.h"
 #include "membership/protocol.h"
 #include "membership/roster_codec.h"
 
 namespace listcast::directory {
 namespace {
 
+using membership::describe_refusal;
 using membership::RefusalReason;
 using membership::proto::Response;
 using Kind = Operation::Kind;
@@ -70,21 +72,15 @@ auth::TokenResult verify_token(const NodeContext& context, std::string_view toke
                             context.options.cluster->directory.max_token_lifetime);
 }
 
-std::string describe_refusal(RefusalReason reason) {
-  switch (reason) {
-    case RefusalReason::kCallFull:
-      return fmt::format("the call is full: it has {} members", kMaxCallSize);
-    case RefusalReason::kExpiredToken:
-      return "token expired before the request was saved";
-    case RefusalReason::kInvalidToken:
-      return "token has no 'iat' claim after the kick of its identity or after a restore of the "
-             "directory, names another identity, or is not signed with a token key of the cluster";
-    case RefusalReason::kNotMember:
-      return "a later join of the same identity, a leave or a removal came first";
-    case RefusalReason::kOverloaded:
-      return "the directory is overloaded, or this identity makes too many requests";
-    default:
-      return "no majority of the call's directory replicas is reachable";
+void record_tracks(ClientSession& client, const membership::proto::Request& request) {
+  if (request.track_version() <= client.track_version) return;
+  client.track_version = request.track_version();
+  client.tracks.clear();
+  for (const membership::proto::TrackSummary& track : request.tracks()) {
+    if (client.tracks.size() < kMaxTracksPerMember && track.label().size() <= kMaxTrackLabelBytes &&
+        auth::is_valid_utf8(track.label())) {
+      client.tracks.push_back({track.label(), track.is_video(), track.is_muted()});
+    }
   }
 }
 
@@ -206,6 +202,7 @@ void ClientService::handle_record(TimePoint /*now*/, link::Session& session, uin
   record_join_age(client, request);
   if (request.kind() == Request::POLL || request.kind() == Request::ACKNOWLEDGE) {
     ++context_.counters.poll_count;
+    record_tracks(client, request);
     watches_.handle_poll(client, request);
   } else {
     submit_request(client, request);
@@ -277,6 +274,7 @@ std::optional<ClientService::Refusal> ClientService::read_token(const Request& r
   if (token.is_expired) return Refusal{RefusalReason::kExpiredToken, token.error};
   operation.member.identity = claims->identity;
   operation.member.grants = claims->grants;
+  operation.member.profile = claims->profile;
   operation.token = get_token_times(*claims);
   operation.token_key =
       compute_key_fingerprint(as_bytes(context_.options.keys.token[token.key_index].secret));
@@ -357,6 +355,14 @@ std::optional<ClientService::Refusal> ClientService::build_operation(const Reque
       if (context_.now < join_refusal_end_) return make_pause_refusal();
       // Without an acceptable token the operation has no identity, and only undoes the join.
       return check_token();
+    }
+    case Request::UPDATE_PROFILE: {
+      std::optional<ProfileUpdate> update = membership::decode_profile_update(request.profile());
+      if (!update) return make_invalid("profile texts");
+      operation.kind = Kind::kUpdateProfile;
+      operation.profile_sequence = request.sequence();
+      operation.update = std::make_shared<RoomUpdate>(RoomUpdate{{.profile = std::move(*update)}});
+      return std::nullopt;
     }
     case Request::SET_LOCATORS:
     case Request::SET_FILTER:

@@ -6,6 +6,7 @@
 #include "directory/shard.h"
 #include "link/session.h"
 #include "membership/messages.pb.h"
+#include "membership/roster.h"
 
 namespace listcast::directory {
 
@@ -33,6 +34,10 @@ struct ClientSession {
   // When the handshake ended at the client, and the least age that its join had at a request.
   TimePoint establishment_time;
   std::optional<Duration> join_age;
+
+  // From its polls. See membership::TrackSummary.
+  uint32_t track_version = 0;
+  std::vector<membership::TrackSummary> tracks;
 
   bool is_watching = false;
   bool needs_ticket_keys = false;

@@ -15,7 +15,7 @@ namespace {
 constexpr Duration kMaxRetention = membership::kPurgeInterval;
 // These outlast the retention time, so that a member that was offline learns why it was removed.
 constexpr int kRetainedDepartureCount = 4;
-// Revocations count as departures. With 12 more for the members, the value still fits one link
+// Revocations count as departures. With 16 more for the members, the value still fits one link
 // record.
 constexpr size_t kMaxDepartureCount = 180;
 // So do this many bytes of events. The event of a leave is smaller than the member that it removes.

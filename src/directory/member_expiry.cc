@@ -129,7 +129,7 @@ bool MemberExpiry::prepare_join(Shard& shard, const std::string& call_name, Oper
   const Register* entry = shard.find_register(call_name);
   if (entry == nullptr || !entry->has_members()) return true;
   const proto::CallValue& value = *entry->value;
-  if (value.members_size() < int{kMaxCallSize} ||
+  if (value.members_size() < int{kMaxVisibleMemberCount} ||
       std::ranges::count(value.members(), join.identity_hash, &proto::MemberSecret::identity_hash) >
           0) {
     return true;

@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "directory/call_update.h"
 #include "directory/shard.h"
 #include "membership/request_result.h"
 #include "membership/roster.h"
@@ -38,10 +39,16 @@ struct Operation {
     kEraseEvents,
     // The `incarnations` have been heard since a restore. See MemberSecret::restored_presence_ms.
     kConfirmMembers,
+    // A member's own `update->member.profile`.
+    kUpdateProfile,
+    // The backend's `update`. Creating an active call updates it.
+    kUpdateMember,
+    kUpdateCall,
+    kCreateCall,
   };
 
   Kind kind{};
-  // The requesting member's incarnation, or for kKick and kEnd a random nonce.
+  // The requesting member's incarnation, or for the backend a random nonce.
   uint64_t requester = 0;
   // The low bits of the requester's hash_identity, by which it is limited. 0 for the backend and
   // the node itself.
@@ -54,7 +61,8 @@ struct Operation {
   // call's archive had `archive_version`.
   std::vector<proto::Revocation> revocations;
   uint64_t archive_version = 0;
-  // The fields that the kind sets or, for kKick and a kLeave that cancels a join, the identity.
+  // The fields that the kind sets or, for kKick, kUpdateMember and a kLeave that cancels a join,
+  // the identity.
   membership::Member member;
   SocketAddress source_address;
   // kSetGrants.
@@ -90,6 +98,9 @@ struct Operation {
   // kRewrite: a version that a member holds. A value below it gets a higher one, because the member
   // would ignore it. Only a restore of all replicas loses a version.
   uint64_t held_version = 0;
+  uint32_t profile_sequence = 0;
+  // Shared, because few operations have one.
+  std::shared_ptr<const RoomUpdate> update;
 
   bool presents_token() const { return requester != 0 && token_key != 0; }
 };

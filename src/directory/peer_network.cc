@@ -198,6 +198,11 @@ bool PeerNetwork::has_webhook(const Shard& shard) const {
          std::ranges::any_of(shard.nodes, [&](NodeIndex node) { return peers_[node].has_webhook; });
 }
 
+bool PeerNetwork::keeps_room_state(const Shard& shard) const {
+  return std::ranges::all_of(
+      shard.nodes, [&](NodeIndex node) { return keeps_room_state(node) || !is_reachable(node); });
+}
+
 bool PeerNetwork::has_restarted_without_key(const Shard& shard, uint32_t fingerprint) const {
   if (loaded_token_keys_.contains(fingerprint) ||
       context_.now < context_.start_time + kTokenRefreshTimeout) {
@@ -412,6 +417,7 @@ void PeerNetwork::complete_challenge(NodeIndex destination, proto::Challenge& ch
   challenge.set_placement_hash(context_.placement.hash);
   challenge.set_is_disk_stalled(store_.is_disk_stalled());
   challenge.set_has_webhook(context_.options.has_webhook);
+  challenge.set_keeps_room_state(true);
   challenge.set_previous_placement_hash(store_.get_previous_placement_hash());
   *challenge.mutable_disk() = store_.get_directory_id().make_claim();
   *challenge.mutable_keys() = key_summary_;
@@ -462,6 +468,7 @@ void PeerNetwork::record_peer_state(NodeIndex sender, const proto::Challenge& ch
   peer.recovered_shards = challenge.recovered_shards();
   peer.is_disk_stalled = challenge.is_disk_stalled();
   peer.has_webhook = challenge.has_webhook();
+  peer.keeps_room_state = challenge.keeps_room_state();
   peer.loaded_token_keys.assign(challenge.loaded_token_keys().begin(),
                                 challenge.loaded_token_keys().end());
   peer.unreachable_name_hashes = {challenge.unreachable_nodes().begin(),

@@ -80,6 +80,9 @@ class PeerNetwork final : private link::EndpointHandler {
   unsigned get_unavailable_slots(const Shard& shard) const;
   // Whether a replica of the shard has one, as far as this node has heard.
   bool has_webhook(const Shard& shard) const;
+  // See CallValue.has_room_state. The second is true unless a reachable replica does not.
+  bool keeps_room_state(NodeIndex node) const { return peers_[node].keeps_room_state; }
+  bool keeps_room_state(const Shard& shard) const;
   // Whether every reachable replica, and a majority, has run for a minute and never had the token
   // key since its start, and no other one had it when it was last heard. After a leak, a replica
   // that has been silent for a minute does not count. False while this node's keys may be outdated.
@@ -143,6 +146,7 @@ class PeerNetwork final : private link::EndpointHandler {
     // The rest is from the latest challenge of the known boot.
     bool is_disk_stalled = false;
     bool has_webhook = false;
+    bool keeps_room_state = true;
     bool accepts_admin_token = true;
     KeyAgreement key_agreement = KeyAgreement::kCompatible;
     std::string recovered_shards;

@@ -56,8 +56,10 @@ Proposer::Priority Proposer::get_priority(Kind kind) {
     case Kind::kSetFilter:
     case Kind::kKick:
     case Kind::kEnd:
+    case Kind::kUpdateMember:
       return kLeavePriority;
     case Kind::kJoin:
+    case Kind::kCreateCall:
     // Joins wait for the space that it frees.
     case Kind::kStoreEvents:
     case Kind::kStoreRevocations:
@@ -294,6 +296,10 @@ void Proposer::handle_vote(size_t sender_slot, const proto::Vote& vote) {
     return abort_round(call);
   }
 
+  if (round.phase == proto::ACCEPT && round.value->has_room_state() &&
+      !network_.keeps_room_state(call.shard->nodes[sender_slot])) {
+    return;
+  }
   round.tally.add_vote(*call.shard, sender_slot, vote);
   if (round.phase == proto::ACCEPT) {
     round.is_next_promised &= vote.has_promised_next();
@@ -405,7 +411,9 @@ void Proposer::begin_accept(Call& call, Round& round) {
   }
   if (round.accepted.counter <= round.purge_floor)
     learner_.publish_purge(call.name, round.purge_floor);
-  CallRecord record(call.name, select_base(call, round), round.ballot.counter,
+  CallRecord::Base base = select_base(call, round);
+  base.accepts_room_state = network_.keeps_room_state(*call.shard);
+  CallRecord record(call.name, std::move(base), round.ballot.counter,
                     network_.has_webhook(*call.shard), context_.now,
                     context_.get_revocation_clock(), context_.random);
   for (Request& request : call.requests) {

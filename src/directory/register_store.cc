@@ -168,7 +168,7 @@ bool RegisterStore::load_registers(const StoredState& state) {
     }
     Register& entry = get_or_create_register(shard, call_name);
     entry.promised = entry.accepted = Ballot::decode(stored.accepted());
-    entry.vote_counter = entry.accepted.counter;
+    entry.vote_counter = stored.has_vote_counter() ? stored.vote_counter() : entry.accepted.counter;
     entry.is_delivery_overdue = stored.is_delivery_overdue();
     entry.watcher_addresses.insert(stored.watcher_addresses().begin(),
                                    stored.watcher_addresses().end());
@@ -273,6 +273,11 @@ void RegisterStore::adopt_value(Shard& shard, const std::string& call_name, Ball
   mark_dirty(shard, call_name);
 }
 
+void RegisterStore::record_vote(Shard& shard, const std::string& call_name, Register& entry) {
+  if (std::exchange(entry.vote_counter, entry.accepted.counter) != entry.accepted.counter)
+    mark_dirty(shard, call_name);
+}
+
 void RegisterStore::set_delivery_overdue(Shard& shard, const std::string& call_name,
                                          bool is_overdue) {
   Register& entry = get_or_create_register(shard, call_name);
@@ -372,7 +377,7 @@ void RegisterStore::revoke_recovery(Shard& shard) {
 
 void RegisterStore::mark_recovered(Shard& shard, std::function<void()> handle_recovered) {
   // The copies stand in for the votes that this replica may have lost.
-  for (auto& [call_name, entry] : shard.registers) entry.vote_counter = entry.accepted.counter;
+  for (auto& [call_name, entry] : shard.registers) record_vote(shard, call_name, entry);
   is_stored_as_recovered_[shard.index] = true;
   positions_.assign_epoch(make_ballot().counter);
   mark_shard_dirty(shard);
@@ -487,6 +492,8 @@ void RegisterStore::start_batch() {
                                                entry->watcher_addresses.end());
     if (entry->accepted == entry->abandoned_ballot)
       stored.set_uncommitted_version(entry->uncommitted_version);
+    if (entry->vote_counter != entry->accepted.counter)
+      stored.set_vote_counter(entry->vote_counter);
     write.value = stored.SerializeAsString();
   }
   batch_start_time_ = context_.now;

@@ -40,6 +40,8 @@ class RegisterStore {
   Register& get_or_create_register(Shard& shard, const std::string& call_name);
   // Stores `value` unless the register has a later one or `ballot` is void.
   void adopt_value(Shard& shard, const std::string& call_name, Ballot ballot, ValuePointer value);
+  // Raises Register::vote_counter to the accepted ballot.
+  void record_vote(Shard& shard, const std::string& call_name, Register& entry);
   void set_delivery_overdue(Shard& shard, const std::string& call_name, bool is_overdue);
   // Updates Register::watcher_addresses if `incarnation` is a member.
   void set_watcher_address(Shard& shard, const std::string& call_name, uint64_t incarnation,

@@ -9,8 +9,10 @@
 #include "directory/acceptor.h"
 #include "directory/anti_entropy.h"
 #include "directory/call_events.h"
+#include "directory/call_record.h"
 #include "directory/change_notifier.h"
 #include "directory/client_service.h"
+#include "directory/empty_call_expiry.h"
 #include "directory/event_outbox.h"
 #include "directory/handover.h"
 #include "directory/purger.h"
@@ -46,7 +48,7 @@ CallSummary summarize_call(std::string_view name, const proto::CallValue& value)
 
 // An end that is only accepted may never be saved.
 bool has_ended(const Register& entry) {
-  return !entry.has_members() && entry.commit && entry.commit->ballot == entry.accepted;
+  return !entry.has_active_call() && entry.commit && entry.commit->ballot == entry.accepted;
 }
 
 std::vector<CallSummary> select_calls(const NodeContext& context, const std::string& after_name,
@@ -79,8 +81,13 @@ AdminResult make_admin_result(Operation::Kind kind, const OperationResult& resul
   if (!result.commit || result.reason == membership::RefusalReason::kOverloaded)
     return {Status::kUnavailable};
   const proto::CallValue& value = *result.commit->value;
+  if (result.reason != membership::RefusalReason::kNone &&
+      result.reason != membership::RefusalReason::kNotMember &&
+      result.reason != membership::RefusalReason::kNoMajority) {
+    return {.status = Status::kRefused, .reason = result.reason};
+  }
   const bool is_found = kind == Operation::Kind::kRead
-                            ? value.members_size() > 0
+                            ? is_active(value)
                             : result.status == OperationResult::Status::kSaved;
   membership::Roster roster = decode_value(value);
   if (std::ssize(roster.members) != value.members_size()) return {Status::kUnavailable};
@@ -108,6 +115,7 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
         archive_(context_, network_, proposer_),
         purger_(context_, store_, network_, acceptor_, proposer_),
         outbox_(context_, network_, proposer_),
+        empty_calls_(context_, proposer_),
         expiry_(context_, network_, proposer_, presence_, environment.client_sink,
                 environment.relay_sink),
         watches_(context_, store_, network_, proposer_, presence_, expiry_),
@@ -134,6 +142,7 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
     learner_.handle_timeout();
     watches_.handle_timeout();
     expiry_.handle_timeout();
+    empty_calls_.handle_timeout();
     notifier_.handle_timeout();
     outbox_.handle_timeout();
     archive_.handle_timeout();
@@ -154,7 +163,7 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
                      network_.get_next_deadline(), expiry_.get_next_deadline(),
                      notifier_.get_next_deadline(), outbox_.get_next_deadline(),
                      archive_.get_next_deadline(), clients_.get_next_deadline(),
-                     rotation_.get_next_deadline()});
+                     rotation_.get_next_deadline(), empty_calls_.get_next_deadline()});
   }
 
   bool needs_restart(const ReplicaOptions& options) {
@@ -196,14 +205,15 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
     }
     Shard* shard = context_.find_call_shard(request.call_name);
     if (shard == nullptr) return handle_result({AdminResult::Status::kWrongNode});
+    using enum Operation::Kind;
     const Operation::Kind kind =
-        request.action == AdminRequest::Action::kKick  ? Operation::Kind::kKick
-        : request.action == AdminRequest::Action::kEnd ? Operation::Kind::kEnd
-                                                       : Operation::Kind::kRead;
+        std::array{kRead, kKick, kEnd, kUpdateMember, kUpdateCall, kCreateCall}.at(
+            to_integer(request.action));
     archive_.submit_operation(*shard, request.call_name,
                               {.kind = kind,
                                .requester = context_.random() | 1,
-                               .member = {.identity = std::move(request.identity)}},
+                               .member = {.identity = std::move(request.identity)},
+                               .update = std::make_shared<RoomUpdate>(std::move(request.update))},
                               [kind, callback = std::move(handle_result)](const auto& result) {
                                 callback(make_admin_result(kind, result));
                               });
@@ -446,6 +456,7 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
   void handle_value(Shard& shard, const std::string& call_name) {
     watches_.handle_accept(call_name);
     notifier_.handle_value(shard, call_name);
+    empty_calls_.handle_value(shard, call_name);
     outbox_.handle_change(call_name);
   }
 
@@ -463,6 +474,7 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
   void handle_new_commit(Shard& shard, const std::string& call_name,
                          std::span<const uint64_t> served_incarnations) override {
     notifier_.handle_new_commit(shard, call_name, served_incarnations);
+    empty_calls_.handle_value(shard, call_name);
     watches_.handle_new_commit(shard, call_name, served_incarnations);
   }
 
@@ -488,6 +500,7 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
   RevocationArchive archive_;
   Purger purger_;
   EventOutbox outbox_;
+  EmptyCallExpiry empty_calls_;
   MemberExpiry expiry_;
   WatchService watches_;
   ChangeNotifier notifier_;
@@ -576,6 +589,22 @@ std::optional<std::string> Replica::find_committed_roster(const std::string& cal
   if (entry == nullptr || !entry->commit || entry->get_committed_version() != version)
     return std::nullopt;
   return entry->commit->value->roster();
+}
+
+std::map<MemberId, MemberTracks> Replica::list_tracks(const std::string& call_name,
+                                                      CallId call_id) const {
+  Shard* shard = implementation_->context_.find_call_shard(call_name);
+  const Register* entry = shard != nullptr ? shard->find_register(call_name) : nullptr;
+  std::map<MemberId, MemberTracks> tracks;
+  if (entry == nullptr || !entry->value || CallId{entry->value->call_id()} != call_id)
+    return tracks;
+  for (const ClientSession* client : implementation_->watches_.get_watchers(call_name)) {
+    const proto::MemberSecret* member = find_member(*entry->value, client->incarnation);
+    if (member == nullptr) continue;
+    MemberTracks& known = tracks[MemberId{member->member_id()}];
+    if (client->track_version > known.version) known = {client->track_version, client->tracks};
+  }
+  return tracks;
 }
 
 RecoveredShards Replica::list_recovered_shards() const {

@@ -11,9 +11,11 @@
 #include "base/random.h"
 #include "cluster/cluster_config.h"
 #include "cluster/cluster_keys.h"
+#include "directory/call_update.h"
 #include "directory/shard_state.h"
 #include "directory/storage.h"
 #include "membership/protocol.h"
+#include "membership/request_result.h"
 #include "membership/roster.h"
 
 namespace listcast::directory {
@@ -46,12 +48,13 @@ struct ReplicaEnvironment {
 
 // A backend's request. Each one is linearizable.
 struct AdminRequest {
-  enum class Action : uint8_t { kShow, kKick, kEnd };
+  enum class Action : uint8_t { kShow, kKick, kEnd, kUpdateMember, kUpdateCall, kCreate };
 
   Action action{};
   std::string call_name;
-  // For kKick.
+  // For kKick and kUpdateMember.
   std::string identity;
+  RoomUpdate update;
 };
 
 struct CallInstance {
@@ -65,8 +68,10 @@ struct CallInstance {
 struct AdminResult {
   enum class Status : uint8_t {
     kSaved,
-    // No such call, or for kKick no such member. The kick has still revoked the identity's tokens.
+    // No such call or member. A kick has still revoked the identity's tokens.
     kNotFound,
+    // Not applied, for `reason`.
+    kRefused,
     // This node holds no replica of the call's shard.
     kWrongNode,
     // Not applied: no majority, or overload.
@@ -78,6 +83,13 @@ struct AdminResult {
   Status status{};
   // For kSaved and kNotFound, the roster after the request.
   membership::Roster roster;
+  membership::RefusalReason reason{};
+};
+
+// The tracks that a member has reported to one replica. The highest version is the current one.
+struct MemberTracks {
+  uint32_t version = 0;
+  std::vector<membership::TrackSummary> tracks;
 };
 
 struct CallSummary {
@@ -97,7 +109,7 @@ struct RecoveredShards {
 
 // A saved change of a call's membership. Every replica reports it with the same fields.
 struct CallEvent {
-  enum class Type : uint8_t { kMemberJoined, kMemberLeft, kCallEnded };
+  enum class Type : uint8_t { kMemberJoined, kMemberLeft, kCallEnded, kCallCreated };
 
   Type type{};
   std::string call_name;
@@ -117,7 +129,9 @@ struct CallEvent {
   std::optional<int64_t> earliest_end_ms;
   MemberId member_id{};
   std::string identity;
-  // For kCallEnded, that of the last member.
+  // Profile::name.
+  std::string display_name;
+  // For kCallEnded, that of the last member, or kExpired after a created call's timeout.
   membership::RemovalReason reason{};
 
   friend bool operator==(const CallEvent&, const CallEvent&) = default;
@@ -254,6 +268,8 @@ class Replica {
   // Returns the encoded roster if this node's latest commit of the call has `version`.
   std::optional<std::string> find_committed_roster(const std::string& call_name,
                                                    membership::RosterVersion version) const;
+  // Covers the members of the instance `call_id` that watch this replica.
+  std::map<MemberId, MemberTracks> list_tracks(const std::string& call_name, CallId call_id) const;
   RecoveredShards list_recovered_shards() const;
   // Returns those of `call_ids` that this node knows, also from local state.
   std::vector<CallInstance> find_instances(const std::vector<CallId>& call_ids) const;

@@ -65,7 +65,7 @@ ShardInstallation prepare_installation(const Backup& backup, uint32_t shard_inde
 
   for (auto& [name, accepted] : content.values) {
     accepted.first = ballot;
-    if (accepted.second->members().empty()) continue;
+    if (!is_active(*accepted.second)) continue;
     CallRecord record(name, {.value = accepted.second, .may_be_restored = true}, ballot.counter,
                       options.records_events, TimePoint(), options.clock, random);
     if (!record.restore_call(shard.source == BackupSource::kMajority ? backup.time_ms : 0,

@@ -8,10 +8,10 @@
 namespace listcast::directory {
 namespace {
 
-constexpr int kMaxRevocationCount = 64;
 // At this count they move to the archive, which leaves time for the kicks that follow.
-constexpr int kArchiveThreshold = kMaxRevocationCount / 2;
-constexpr int kLateArchiveThreshold = kMaxRevocationCount - kMaxCallSize;
+constexpr int kArchiveThreshold = 32;
+constexpr int kLateArchiveThreshold = 52;
+constexpr int kMaxRevocationCount = kLateArchiveThreshold + kMaxCallSize;
 constexpr uint64_t kAllIdentities = 0;
 
 int64_t to_unix_milliseconds(WallTime time) {

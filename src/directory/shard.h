@@ -57,8 +57,8 @@ struct Register {
   // Durable. `value` is null until the first accept.
   Ballot accepted;
   ValuePointer value;
-  // This replica has voted for no accept above this counter. `accepted` can be a later ballot,
-  // whose value it has only copied.
+  // Durable: this replica has voted for no accept above this counter. `accepted` can be a later
+  // ballot, whose value it has only copied.
   uint64_t vote_counter = 0;
   // When this process first held a value of that version.
   TimePoint value_time;
@@ -85,6 +85,7 @@ struct Register {
   std::map<uint64_t, std::string> watcher_addresses;
 
   bool has_members() const { return value != nullptr && value->members_size() > 0; }
+  bool has_active_call() const { return value != nullptr && is_active(*value); }
   uint64_t get_committed_version() const { return commit ? commit->value->version() : 0; }
 };
 

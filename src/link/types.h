@@ -10,7 +10,7 @@ namespace listcast::link {
 
 // Each channel defines its record types, up to 255. The lower ones are reserved.
 inline constexpr uint8_t kFirstRecordType = 4;
-inline constexpr size_t kMaxRecordSize = 32 * 1024;
+inline constexpr size_t kMaxRecordSize = 40 * 1024;
 inline constexpr size_t kMaxCredentialSize = 64;
 
 // Lets two endpoints share one socket.

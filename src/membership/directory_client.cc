@@ -43,6 +43,14 @@ RequestId DirectoryClient::refresh_token(TimePoint now, const std::string& token
   return session_->refresh_token(now, token);
 }
 
+RequestId DirectoryClient::update_profile(TimePoint now, const ProfileUpdate& update) {
+  return session_->update_profile(now, update);
+}
+
+void DirectoryClient::set_tracks(TimePoint now, std::vector<TrackSummary> tracks) {
+  session_->set_tracks(now, std::move(tracks));
+}
+
 void DirectoryClient::set_locators(TimePoint now, const Locators& locators) {
   session_->set_locators(now, locators);
 }

@@ -58,7 +58,7 @@ struct MemberCredentials {
   Bytes signed_roster;
   auth::Ticket ticket;
   uint32_t ticket_key_id = 0;
-  // No filter request, token refresh or locator version has had a higher number.
+  // No request's sequence, and no version of the locators or tracks, has been higher.
   uint32_t highest_sequence = 0;
 };
 
@@ -105,6 +105,10 @@ class DirectoryClient {
   // Presents a new token for the same call and identity, applies its grants and renews the ticket.
   // A token is checked only when presented: its expiry never removes a member.
   RequestId refresh_token(TimePoint now, const std::string& token);
+  // Changes the member's own profile, which needs Grants::can_update_profile.
+  RequestId update_profile(TimePoint now, const ProfileUpdate& update);
+  // Tells the watched replicas of a change, in polls. It causes no write.
+  void set_tracks(TimePoint now, std::vector<TrackSummary> tracks);
 
   // Updates the directory's copy later, coalesced and with jitter, so that a relay or site failure
   // causes no burst. Tell current members in-band. `locators.version` must increase.

@@ -26,6 +26,13 @@ constexpr Duration kMaxRenewalDelay = 2h;
 constexpr Duration kMaxRotationDelay = 60s;
 // Above the longest poll interval, and below kHeardDuration.
 constexpr Duration kUnreachableReportInterval = 25s;
+// Coalesces the changes of a member's tracks, which cost a poll of each watched replica.
+constexpr Duration kTrackReportDelay = 200ms;
+
+// See RequestTracker::release_held_requests.
+bool is_serialized(std::optional<Operation> operation) {
+  return operation == Operation::kRefreshToken || operation == Operation::kUpdateProfile;
+}
 
 proto::Request make_request(proto::Request::Kind kind) {
   proto::Request request;
@@ -103,7 +110,8 @@ bool MembershipSession::resume(TimePoint now, const MemberCredentials& credentia
   member_id_ = credentials.member_id;
   ticket_ = credentials.ticket;
   ticket_key_id_ = credentials.ticket_key_id;
-  filter_sequence_ = token_sequence_ = locators_.version = credentials.highest_sequence;
+  filter_sequence_ = token_sequence_ = profile_sequence_ = track_version_ = locators_.version =
+      credentials.highest_sequence;
   // The ticket's age is unknown.
   renewal_time_ = now + random_.draw_duration(kMinLocatorDelay, kMaxLocatorDelay);
   unreachable_report_time_ = now + kUnreachableReportInterval;
@@ -121,7 +129,7 @@ MemberCredentials MembershipSession::get_credentials() const {
           signed_roster_,
           ticket_,
           ticket_key_id_,
-          std::max({filter_sequence_, token_sequence_, locators_.version})};
+          std::max({filter_sequence_, token_sequence_, profile_sequence_, locators_.version})};
 }
 
 RequestId MembershipSession::leave(TimePoint now) {
@@ -185,6 +193,24 @@ RequestId MembershipSession::refresh_token(TimePoint now, const std::string& tok
   return add_member_request(now, std::move(request), Operation::kRefreshToken);
 }
 
+RequestId MembershipSession::update_profile(TimePoint now, const ProfileUpdate& update) {
+  if (!auth::is_valid_update(update)) {
+    return refuse_request(Operation::kUpdateProfile, RefusalReason::kInvalidRequest,
+                          auth::describe_profile_limits());
+  }
+  proto::Request request = make_request(proto::Request::UPDATE_PROFILE);
+  request.set_sequence(++profile_sequence_);
+  encode_profile_update(update, *request.mutable_profile());
+  return add_member_request(now, std::move(request), Operation::kUpdateProfile);
+}
+
+void MembershipSession::set_tracks(TimePoint now, std::vector<TrackSummary> tracks) {
+  if (state_ != State::kMember || tracks == tracks_) return;
+  tracks_ = std::move(tracks);
+  ++track_version_;
+  track_report_time_ = std::min(track_report_time_, now + kTrackReportDelay);
+}
+
 RequestId MembershipSession::read_membership(TimePoint now) {
   return add_member_request(now, make_request(proto::Request::READ), Operation::kReadMembership);
 }
@@ -240,8 +266,12 @@ void MembershipSession::accept_removal_proof(TimePoint now, ByteView proof) {
       summary->version <= roster_.version || summary->find_member(member_id_) != nullptr) {
     return;
   }
-  removal_proof_ = as_text(proof);
   const auto removal = std::ranges::find(summary->removals, member_id_, &Removal::member);
+  // A full summary may omit a hidden member.
+  const bool may_be_omitted = summary->members.size() == kMaxVisibleMemberCount &&
+                              roster_.find_member(member_id_)->grants.is_hidden;
+  if (removal == summary->removals.end() && may_be_omitted) return;
+  removal_proof_ = as_text(proof);
   handle_removal(now,
                  removal != summary->removals.end() ? removal->reason : RemovalReason::kUnknown,
                  summary->version, *summary);
@@ -281,6 +311,10 @@ void MembershipSession::handle_timeout(TimePoint now) {
     renewal_time_ = kNever;
     replace_internal_request(now, renewal_request_id_, make_request(proto::Request::RENEW));
   }
+  if (track_report_time_ <= now) {
+    track_report_time_ = kNever;
+    connections_.poll_all(now);
+  }
   if (unreachable_report_time_ <= now) {
     unreachable_report_time_ = now + kUnreachableReportInterval;
     events_.emplace_back(DirectoryUnreachable{});
@@ -291,7 +325,8 @@ void MembershipSession::handle_timeout(TimePoint now) {
 
 TimePoint MembershipSession::get_next_deadline() const {
   return std::min({locator_refresh_time_, renewal_time_, unreachable_report_time_,
-                   tracker_.get_next_deadline(), connections_.get_next_deadline()});
+                   track_report_time_, tracker_.get_next_deadline(),
+                   connections_.get_next_deadline()});
 }
 
 RequestId MembershipSession::refuse_request(Operation operation, RefusalReason reason,
@@ -307,10 +342,9 @@ RequestId MembershipSession::add_request(TimePoint now, proto::Request request,
   const bool needs_membership = operation != Operation::kJoin && operation != Operation::kLeave;
   if (operation) requests_[id] = {*operation, request.token(), request.sequence()};
   request.set_request_id(id);
-  const bool is_refresh = operation == Operation::kRefreshToken;
   tracker_.add_request(now, std::move(request),
-                       is_refresh || (needs_membership && state_ != State::kMember));
-  if (is_refresh) release_next_refresh(now);
+                       is_serialized(operation) || (needs_membership && state_ != State::kMember));
+  if (is_serialized(operation)) release_next_request(now);
   return id;
 }
 
@@ -324,18 +358,17 @@ void MembershipSession::report_saved(TimePoint now, RequestId id, RosterVersion 
   tracker_.remove_request(now, id);
   const auto entry = requests_.find(id);
   if (entry == requests_.end()) return;
-  const bool is_refresh = entry->second.operation == Operation::kRefreshToken;
-  if (is_refresh) {
+  const Operation operation = entry->second.operation;
+  if (operation == Operation::kRefreshToken) {
     token_ = entry->second.token;
     saved_token_sequence_ = entry->second.sequence;
   }
-  events_.emplace_back(
-      RequestResult{.request_id = id, .operation = entry->second.operation, .version = version});
+  events_.emplace_back(RequestResult{.request_id = id, .operation = operation, .version = version});
   requests_.erase(entry);
-  if (is_refresh) release_next_refresh(now);
+  if (is_serialized(operation)) release_next_request(now);
 }
 
-void MembershipSession::release_next_refresh(TimePoint now) {
+void MembershipSession::release_next_request(TimePoint now) {
   if (state_ == State::kMember) tracker_.release_held_requests(now);
   if (state_ == State::kFinished && requests_.empty()) connections_.close_connections(now);
 }
@@ -363,7 +396,7 @@ void MembershipSession::finish_membership(TimePoint now) {
   tracker_.remove_request(now, filter_request_id_);
   tracker_.remove_request(now, renewal_request_id_);
   tracker_.remove_request(now, grants_request_id_);
-  locator_refresh_time_ = renewal_time_ = unreachable_report_time_ = kNever;
+  locator_refresh_time_ = renewal_time_ = unreachable_report_time_ = track_report_time_ = kNever;
   if (requests_.empty()) connections_.close_connections(now);
 }
 
@@ -445,8 +478,16 @@ void MembershipSession::complete_request(TimePoint now, proto::Request& request,
     request.set_send_time_us(to_microseconds(now.time_since_epoch()));
   }
   if (needs_token && request.token().empty()) request.set_token(token_);
-  if (request.kind() == proto::Request::POLL)
+  if (request.kind() == proto::Request::POLL) {
     request.set_needs_majority_refusal(refusing_ranks_ != 0);
+    request.set_track_version(track_version_);
+    for (const TrackSummary& track : tracks_) {
+      proto::TrackSummary& entry = *request.add_tracks();
+      entry.set_label(track.label);
+      entry.set_is_video(track.is_video);
+      entry.set_is_muted(track.is_muted);
+    }
+  }
   if (heard_member_source_ &&
       (request.kind() == proto::Request::POLL || request.kind() == proto::Request::ACKNOWLEDGE)) {
     for (const HeardMember& member : heard_member_source_()) {
@@ -567,10 +608,9 @@ void MembershipSession::handle_outcome(TimePoint now, RequestResult result) {
   if (is_final) requests_.erase(entry);
   events_.emplace_back(std::move(result));
   if (!is_final) return;
-  if (operation == Operation::kRefreshToken) {
-    release_next_refresh(now);
-    if (state_ == State::kMember) repeat_refresh(now, roster_);
-  }
+  if (is_serialized(operation)) release_next_request(now);
+  if (operation == Operation::kRefreshToken && state_ == State::kMember)
+    repeat_refresh(now, roster_);
   // A leave is refused only while it cancels a join, which then never took effect.
   const bool has_leave = std::ranges::any_of(
       requests_, [](const auto& request) { return request.second.operation == Operation::kLeave; });

@@ -21,6 +21,8 @@ class MembershipSession final : ReplicaConnections::Listener, RequestTracker::Li
   RequestId leave(TimePoint now);
   RequestId set_source_filter(TimePoint now, const SourceFilter& filter);
   RequestId refresh_token(TimePoint now, const std::string& token);
+  RequestId update_profile(TimePoint now, const ProfileUpdate& update);
+  void set_tracks(TimePoint now, std::vector<TrackSummary> tracks);
   RequestId read_membership(TimePoint now);
   RequestId repeat_join(TimePoint now);
   void set_locators(TimePoint now, const Locators& locators);
@@ -55,8 +57,8 @@ class MembershipSession final : ReplicaConnections::Listener, RequestTracker::Li
   RequestId add_request(TimePoint now, proto::Request request, std::optional<Operation> operation);
   void replace_internal_request(TimePoint now, RequestId& id, proto::Request request);
   void report_saved(TimePoint now, RequestId id, RosterVersion version);
-  // A token refresh was added, or has ended.
-  void release_next_refresh(TimePoint now);
+  // A token refresh or a profile update was added, or has ended.
+  void release_next_request(TimePoint now);
 
   // Ends the incarnation and resolves its pending requests.
   void finish_membership(TimePoint now);
@@ -107,6 +109,7 @@ class MembershipSession final : ReplicaConnections::Listener, RequestTracker::Li
   RequestId grants_request_id_ = 0;
   uint32_t filter_sequence_ = 0;
   uint32_t token_sequence_ = 0;
+  uint32_t profile_sequence_ = 0;
   // The sequence of the refresh that saved `token_`, or 0 if this session did not send one.
   uint32_t saved_token_sequence_ = 0;
   std::deque<DirectoryEvent> events_;
@@ -123,6 +126,9 @@ class MembershipSession final : ReplicaConnections::Listener, RequestTracker::Li
   TimePoint renewal_time_ = kNever;
   Locators locators_;
   TimePoint locator_refresh_time_ = kNever;
+  std::vector<TrackSummary> tracks_;
+  uint32_t track_version_ = 0;
+  TimePoint track_report_time_ = kNever;
   HeardMemberSource heard_member_source_;
   TimePoint unreachable_report_time_ = kNever;
 };

@@ -17,6 +17,7 @@ enum class Operation : uint8_t {
   kReadMembership,
   kRepeatJoin,
   kRefreshToken,
+  kUpdateProfile,
 };
 
 enum class Outcome : uint8_t {
@@ -39,12 +40,20 @@ enum class RefusalReason : uint8_t {
   kInvalidRequest,
   // The member has left or has been removed.
   kNotMember,
+  kPermissionDenied,
+  // A profile or the call's roster would exceed its limit.
+  kTooLarge,
+  // The request needs room state, which a replica of release 0.5.0 would drop.
+  kOutdatedReplica,
 };
 
 // Return snake_case names, such as "call_full".
 const char* to_string(Operation operation);
 const char* to_string(Outcome outcome);
 const char* to_string(RefusalReason reason);
+
+// Returns the sentence with which the directory explains `reason`.
+std::string describe_refusal(RefusalReason reason);
 
 struct RequestResult {
   RequestId request_id = 0;

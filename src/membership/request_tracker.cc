@@ -1,6 +1,7 @@
 #include "membership/request_tracker.h"
 
 #include <algorithm>
+#include <set>
 
 namespace listcast::membership {
 namespace {
@@ -27,8 +28,12 @@ bool is_read(const proto::Request& message) {
   return message.kind() == proto::Request::READ || message.kind() == proto::Request::RENEW;
 }
 
-// Only a request that depends on its token can be refused for good. For any other, a replica that
-// lags behind may not know the member yet.
+bool is_serialized(proto::Request::Kind kind) {
+  return kind == proto::Request::REFRESH_TOKEN || kind == proto::Request::UPDATE_PROFILE;
+}
+
+// Only a request that depends on its token can be refused without a saved refusal. For any other, a
+// replica that lags behind may not know the member yet.
 bool is_refusable(const proto::Request& message) {
   return message.kind() == proto::Request::JOIN ||
          message.kind() == proto::Request::REFRESH_TOKEN || message.cancels_join();
@@ -39,8 +44,8 @@ bool is_transient(RefusalReason reason) {
 }
 
 RefusalReason decode_refusal_reason(uint32_t value) {
-  return value > to_integer(RefusalReason::kNotMember) ? RefusalReason::kInvalidRequest
-                                                       : static_cast<RefusalReason>(value);
+  return value > to_integer(RefusalReason::kOutdatedReplica) ? RefusalReason::kInvalidRequest
+                                                             : static_cast<RefusalReason>(value);
 }
 
 }  // namespace
@@ -65,10 +70,10 @@ void RequestTracker::add_request(TimePoint now, proto::Request message, bool is_
 }
 
 void RequestTracker::release_held_requests(TimePoint now) {
-  bool has_refresh = false;
+  std::set<proto::Request::Kind> pending_kinds;
   for (auto& [id, request] : requests_) {
-    if (request.message.kind() == proto::Request::REFRESH_TOKEN && std::exchange(has_refresh, true))
-      continue;
+    const proto::Request::Kind kind = request.message.kind();
+    if (is_serialized(kind) && !pending_kinds.insert(kind).second) continue;
     if (std::exchange(request.is_held, false)) request.progress_time = request.send_time = now;
   }
 }

@@ -24,8 +24,8 @@ class RequestTracker {
 
   // `message` has a new request_id. A held request is not sent until release_held_requests.
   void add_request(TimePoint now, proto::Request message, bool is_held);
-  // A token refresh stays held until the earlier ones are gone, so that the sequence that the
-  // directory has stored tells whether it took effect.
+  // A token refresh or a profile update stays held until the earlier ones of its kind are gone, so
+  // that the sequence that the directory has stored tells whether it took effect.
   void release_held_requests(TimePoint now);
   void remove_request(TimePoint now, RequestId id);
   // Postpones the outcomes that the passing of time decides.

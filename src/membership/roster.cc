@@ -21,14 +21,32 @@ bool SourceFilter::is_valid() const {
          std::ranges::all_of(identities, auth::is_valid_name);
 }
 
+SourceMask Member::get_blocked_sources() const {
+  if (!grants.can_publish || grants.is_hidden) return kAllSources;
+  return muted_sources | (kAllSources & ~grants.publish_sources);
+}
+
 bool is_subscribed(const Member& receiver, const Member& sender) {
-  return receiver.id != sender.id && sender.grants.can_publish && receiver.grants.can_subscribe &&
-         receiver.filter.accepts_sender(sender.identity);
+  return receiver.id != sender.id && sender.grants.can_publish && !sender.grants.is_hidden &&
+         receiver.grants.can_subscribe && receiver.filter.accepts_sender(sender.identity);
 }
 
 const char* to_string(RemovalReason reason) {
   constexpr std::array kNames = {"left", "kicked", "call_ended", "replaced", "expired", "unknown"};
   return kNames.at(to_integer(reason));
+}
+
+bool Roster::has_free_slot(bool is_hidden) const {
+  const size_t count = std::ranges::count(
+      members, is_hidden, [](const Member& member) { return member.grants.is_hidden; });
+  if (is_hidden) return count < kMaxHiddenMemberCount;
+  return count < kMaxVisibleMemberCount &&
+         (settings.max_member_count == 0 || count < settings.max_member_count);
+}
+
+Member* Roster::find_member(MemberId id) {
+  const auto member = std::ranges::find(members, id, &Member::id);
+  return member == members.end() ? nullptr : &*member;
 }
 
 const Member* Roster::find_member(MemberId id) const {

@@ -39,7 +39,7 @@ struct Locators {
 struct SourceFilter {
   enum class Mode : uint8_t { kExclude, kInclude };
 
-  // These limits keep a full call's roster within one link record.
+  // With these limits, the filters of all visible members fit kMaxVariableRosterSize.
   static constexpr size_t kMaxIdentityCount = 64;
   static constexpr size_t kMaxTotalSize = 1536;
 
@@ -64,6 +64,14 @@ struct Member {
   SourceFilter filter;
   // Counts the member's set_source_filter requests. 0 is the filter of its join.
   uint32_t filter_version = 0;
+  Profile profile;
+  // By the backend.
+  SourceMask muted_sources = 0;
+  // A Unix time, or 0 if it is unknown.
+  uint32_t join_time_s = 0;
+
+  // Returns the sources of this member that nobody may receive.
+  SourceMask get_blocked_sources() const;
 
   friend bool operator==(const Member&, const Member&) = default;
 };
@@ -92,21 +100,61 @@ struct Removal {
   friend bool operator==(const Removal&, const Removal&) = default;
 };
 
+// What the backend has set for a call.
+struct CallSettings {
+  static constexpr size_t kMaxMetadataSize = 8192;
+
+  std::string metadata;
+  // Of the visible members. 0 is kMaxVisibleMemberCount.
+  uint32_t max_member_count = 0;
+  // Both are 0 unless the backend has created the call. It then lasts for this long without
+  // members: before the first join, and after a leave.
+  uint32_t empty_timeout_s = 0;
+  uint32_t departure_timeout_s = 0;
+
+  bool is_created() const { return empty_timeout_s != 0; }
+
+  friend bool operator==(const CallSettings&, const CallSettings&) = default;
+};
+
+// Limits the encoded filters, profiles and metadata of a call, so that a signed roster stays within
+// kMaxSignedRosterSize.
+inline constexpr size_t kMaxVariableRosterSize = 20 * 1024;
+
 struct Roster {
   std::string call_name;
   // Changes when the name is reused after the last member has gone.
   CallId call_id{};
   RosterVersion version = 0;
-  // In ascending order of id, with distinct identities. Empty once the call has ended.
+  // In ascending order of id, with distinct identities.
   std::vector<Member> members;
   // The members that this version removed.
   std::vector<Removal> removals;
+  CallSettings settings;
+  // A Unix time, or 0 if it is unknown.
+  uint32_t start_time_s = 0;
 
-  // Both return null if there is no such member.
+  // Whether the call has started and not ended.
+  bool is_active() const { return !members.empty() || settings.is_created(); }
+  // Whether a further member of that kind is within the limits.
+  bool has_free_slot(bool is_hidden) const;
+  // All return null if there is no such member.
   const Member* find_member(MemberId id) const;
   const Member* find_identity(std::string_view identity) const;
+  Member* find_member(MemberId id);
 
   friend bool operator==(const Roster&, const Roster&) = default;
+};
+
+// What the directory knows of a track, for the backend. It is not saved. The layers of a simulcast
+// group have one summary.
+struct TrackSummary {
+  std::string label;
+  bool is_video = false;
+  // By the member itself.
+  bool is_muted = false;
+
+  friend bool operator==(const TrackSummary&, const TrackSummary&) = default;
 };
 
 }  // namespace listcast::membership

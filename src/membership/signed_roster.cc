@@ -28,8 +28,9 @@ std::string encode_summary(ByteView encoded_roster) {
   std::string summary(as_text(hash));
   append_value(roster.call_id, summary);
   append_value(roster.version, summary);
-  append_value(static_cast<uint8_t>(roster.members.size()), summary);
-  for (const Member& member : roster.members) append_value(member.id, summary);
+  const std::vector<const Member*> members = list_leading_members(roster);
+  append_value(static_cast<uint8_t>(members.size()), summary);
+  for (const Member* member : members) append_value(member->id, summary);
   append_value(static_cast<uint8_t>(roster.removals.size()), summary);
   for (const Removal& removal : roster.removals) {
     append_value(removal.member, summary);

@@ -1,6 +1,7 @@
 // A signed roster is {format version, key id, Ed25519 signature} followed by the encoded roster.
 // The signature covers the roster's summary: its call, version, member ids, removals and hash. A
 // removal proof has the summary in place of the roster, so it reveals no identity, key or address.
+// The summary has only the ids of list_leading_members, so that release 0.5.0 verifies it.
 #pragma once
 
 #include <optional>

@@ -362,6 +362,8 @@ HttpResponse run_admin_request(const DirectoryAccess& access, const AdminRequest
       return admin::make_json_response(format_roster(result.roster));
     case AdminResult::Status::kNotFound:
       throw make_not_found_error(request, result.roster);
+    case AdminResult::Status::kRefused:
+      throw HttpError(409, describe_refusal(result.reason), to_string(result.reason));
     case AdminResult::Status::kWrongNode:
       throw HttpError(421,
                       fmt::format("this node holds no replica of call '{}'", request.call_name));

@@ -50,6 +50,7 @@ struct StreamPath {
   absl::InlinedVector<MemberId, kMaxCallSize> receivers;
   // Bit i says that it has ended at this relay for receivers[i].
   uint16_t local_receivers = 0;
+  static_assert(kMaxCallSize <= 16);
   bool is_video = false;
   bool withholds_video = false;
 };

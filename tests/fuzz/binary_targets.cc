@@ -187,7 +187,7 @@ std::vector<Bytes> make_rosters() {
 void parse_roster(ByteView input) {
   const auto roster = membership::parse_signed_roster(input);
   if (!roster) return;
-  check_property(roster->members.size() <= kMaxCallSize, "a roster has at most 12 members");
+  check_property(roster->members.size() <= kMaxCallSize, "a roster has at most 16 members");
   check_property(membership::decode_roster(membership::encode_roster(*roster)) == roster,
                  "a roster survives encoding");
 }

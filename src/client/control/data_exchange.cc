@@ -31,7 +31,7 @@ ErrorCode DataExchange::send_message(TimePoint now, uint64_t message_id, ByteVie
   if (options.topic.size() > kMaxDataTopicBytes ||
       options.recipients.size() > kMaxDataRecipientCount)
     return ErrorCode::kInvalidArgument;
-  if (!member_.grants.can_publish) return ErrorCode::kPermissionDenied;
+  if (!member_.grants.can_publish_data()) return ErrorCode::kPermissionDenied;
   PendingMessage pending{{message_id}, 0, std::max(payload.size(), kMinPendingBytes)};
   if (options.is_reliable && pending_size_ + pending.size > kMaxPendingBytes)
     return ErrorCode::kQueueFull;
@@ -154,11 +154,12 @@ DataExchange::Channel& DataExchange::get_channel(MemberId member) {
 }
 
 bool DataExchange::accepts_sender(const Peer& peer) const {
-  return peer.member.grants.can_publish && member_.filter.accepts_sender(peer.member.identity);
+  return peer.member.grants.can_publish_data() &&
+         member_.filter.accepts_sender(peer.member.identity);
 }
 
 bool DataExchange::is_refused_by(const Peer& peer) const {
-  return !member_.grants.can_publish || !peer.member.filter.accepts_sender(member_.identity);
+  return !member_.grants.can_publish_data() || !peer.member.filter.accepts_sender(member_.identity);
 }
 
 void DataExchange::complete_messages(const std::vector<uint64_t>& ids,

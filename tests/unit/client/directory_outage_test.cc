@@ -26,7 +26,7 @@ class DirectoryOutageTest : public CallFixture {
     const size_t site =
         topology_->find_site(rank_candidate_relays(*topology_, call_hash % 5, call_hash).back())
             .value_or(0);
-    for (size_t index = 0; index < kMaxCallSize; ++index)
+    for (size_t index = 0; index < kMaxVisibleMemberCount; ++index)
       add_participant(site, {}, /*has_site_hint=*/false);
     return site;
   }
@@ -99,7 +99,7 @@ class LargeSiteOutageTest : public DirectoryOutageTest {
 INSTANTIATE_TEST_SUITE_P(Seeds, LargeSiteOutageTest, ::testing::Values(1));
 
 TEST_P(DirectoryOutageTest, JoinOfAFullCallReplacesOnlyAMemberThatItsRelaysDoNotHear) {
-  add_participants(kMaxCallSize, 3);
+  add_participants(kMaxVisibleMemberCount, 3);
   join_all();
   cut_all_from_directory();
   run_for(70s);
@@ -118,7 +118,7 @@ TEST_P(DirectoryOutageTest, JoinOfAFullCallReplacesOnlyAMemberThatItsRelaysDoNot
 }
 
 TEST_P(DirectoryOutageTest, PartitionOfTheirSiteRemovesNoMember) {
-  add_participants(kMaxCallSize, 1);
+  add_participants(kMaxVisibleMemberCount, 1);
   join_all();
   check_site_partition(0);
 }
@@ -155,7 +155,7 @@ TEST_P(DirectoryOutageTest, SilentSiteDelaysNoReplacementOfMembersThatMeasuredAn
 }
 
 TEST_P(LargeSiteOutageTest, JoinOfAFullCallReplacesAMemberThatCrashedWithItsRelays) {
-  add_participants(kMaxCallSize, 1);
+  add_participants(kMaxVisibleMemberCount, 1);
   join_all();
   const RelaySelection relays = participants_[0].core.get_relays();
   kill_relay(get_relay(relays.primary));
@@ -165,7 +165,7 @@ TEST_P(LargeSiteOutageTest, JoinOfAFullCallReplacesAMemberThatCrashedWithItsRela
 
 // The directory observes the same as in PartitionOfTheirSiteRemovesNoMember.
 TEST_P(DirectoryOutageTest, JoinOfAFullCallReplacesAMemberThatCrashedWithItsSite) {
-  add_participants(kMaxCallSize, 1);
+  add_participants(kMaxVisibleMemberCount, 1);
   join_all();
   for (const RelayId id : topology_->get_site_relays(0)) kill_relay(get_relay(to_integer(id)));
   const MembershipState state = join_after_crash_of_all(1);
@@ -173,7 +173,7 @@ TEST_P(DirectoryOutageTest, JoinOfAFullCallReplacesAMemberThatCrashedWithItsSite
 }
 
 TEST_P(DirectoryOutageTest, JoinOfAFullCallReplacesACrashedMemberBesideADeadRelayOfAnotherSite) {
-  add_participants(kMaxCallSize, 1);
+  add_participants(kMaxVisibleMemberCount, 1);
   join_all();
   kill_relay(get_relay(participants_[0].core.get_relays().remote));
   for (Participant& participant : participants_) participant.port.is_stopped = true;

@@ -121,7 +121,8 @@ TEST_F(CleanupTest, JoinsReplaceCrashedMembersOfAFullCall) {
     network.delay = delay;
     if (nodes.empty()) start_cluster();
     const std::string call_name = std::to_string(delay.count());
-    for (size_t index = 0; index < kMaxCallSize; ++index) join(std::to_string(index), call_name);
+    for (size_t index = 0; index < kMaxVisibleMemberCount; ++index)
+      join(std::to_string(index), call_name);
     for (TestClient& client : clients) client.port->is_stopped = true;
     run_for(61s);
     join("alice", call_name);
@@ -133,14 +134,14 @@ TEST_F(CleanupTest, JoinsReplaceCrashedMembersOfAFullCall) {
 
 TEST_F(CleanupTest, JoinRightAfterAnOutageReplacesNoLiveMember) {
   start_cluster();
-  for (size_t index = 0; index < kMaxCallSize; ++index) join(std::to_string(index));
+  for (size_t index = 0; index < kMaxVisibleMemberCount; ++index) join(std::to_string(index));
   for (const TestNode& node : nodes) isolate_host(node.client_port);
   run_for(20min);
   heal_network();
   TestClient& visitor = start_join(make_token("visitor"));
   EXPECT_EQ(wait_for_result(visitor, visitor.join_id).reason, RefusalReason::kCallFull);
   run_for(2min);
-  EXPECT_EQ(read_identities(0).size(), kMaxCallSize);
+  EXPECT_EQ(read_identities(0).size(), kMaxVisibleMemberCount);
 }
 
 TEST_F(CleanupTest, RevocationIsPurgedAndTicketIsRenewedWithinADay) {

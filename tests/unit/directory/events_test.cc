@@ -220,7 +220,7 @@ TEST_F(EventsTest, JoinWhoseDateIsUnknownEndsWithBothBoundsOfItsDuration) {
   check_joins_during_outages(100ms, /*keeps_replica_isolated=*/true, /*has_exact_dates=*/false);
 }
 
-TEST_F(EventsTest, KnownIssueRestartOfTheCopyingReplicaLosesADurationBound) {
+TEST_F(EventsTest, RestartOfTheCopyingReplicaKeepsADurationBound) {
   start_cluster();
   const size_t proposer_index = get_node(0);
   const size_t copying_index = get_node(1);
@@ -249,7 +249,7 @@ TEST_F(EventsTest, KnownIssueRestartOfTheCopyingReplicaLosesADurationBound) {
   run_for(10s);
   ASSERT_THAT(list_ends(), ElementsAre("alice left", "call left"));
   const CallEvent& left = std::next(events.begin())->second;
-  testing::expect_known_issue([&] { EXPECT_GE(left.start_ms.value_or(0), recovery_ms); });
+  EXPECT_GE(left.start_ms.value_or(0), recovery_ms);
 }
 
 TEST_F(EventsTest, SavedJoinKeepsItsTimeAfterItsVotersRestart) {
@@ -528,14 +528,14 @@ TEST_F(EventsTest, FullCallOfTheLargestMembersChangesAndEndsWhileItsEventsWait) 
     run_admin_request(0, {AdminRequest::Action::kKick, call_name, std::to_string(index)});
   }
   // Replacements continue until the call refuses them for lack of space.
-  for (size_t index = 0; index < 10 * kMaxCallSize; ++index) {
-    const std::string identity(auth::kMaxNameSize, 'a' + index % kMaxCallSize);
+  for (size_t index = 0; index < 10 * kMaxVisibleMemberCount; ++index) {
+    const std::string identity(auth::kMaxNameSize, 'a' + index % kMaxVisibleMemberCount);
     start_join(make_token(identity, call_name)).core->set_source_filter(network.now, filter);
     run_for(30ms);
   }
   run_for(3s);
   EXPECT_GT(sum_counter(&ReplicaCounters::overloaded_request_count), 0);
-  EXPECT_EQ(read_identities(0, call_name).size(), kMaxCallSize);
+  EXPECT_EQ(read_identities(0, call_name).size(), kMaxVisibleMemberCount);
   EXPECT_EQ(run_admin_request(0, {AdminRequest::Action::kEnd, call_name}).status,
             AdminResult::Status::kSaved);
   failing_nodes.clear();

@@ -139,7 +139,7 @@ TEST_F(ExpiryTest, CutBetweenTwoReplicasRemovesOnlyAMemberThatNeitherHears) {
 
 TEST_F(ExpiryTest, JoinOfAFullCallReplacesACrashedMemberWhoseRelaysWereRemoved) {
   start_cluster();
-  for (size_t index = 0; index < kMaxCallSize; ++index)
+  for (size_t index = 0; index < kMaxVisibleMemberCount; ++index)
     join(std::to_string(index)).port->is_stopped = true;
   auto next_config = std::make_shared<cluster::ClusterConfig>(*config);
   for (cluster::RelayNode& relay : next_config->relays)

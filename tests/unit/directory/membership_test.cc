@@ -48,8 +48,8 @@ TEST_F(MembershipTest, ThirteenthMemberIsRefusedAmongSimultaneousJoins) {
     EXPECT_EQ(result.reason, RefusalReason::kCallFull);
     EXPECT_THAT(result.message, HasSubstr("12 members"));
   }
-  EXPECT_EQ(saved_count, kMaxCallSize);
-  EXPECT_EQ(read_identities(0).size(), kMaxCallSize);
+  EXPECT_EQ(saved_count, kMaxVisibleMemberCount);
+  EXPECT_EQ(read_identities(0).size(), kMaxVisibleMemberCount);
   EXPECT_EQ(sum_counter(&ReplicaCounters::ballot_conflict_count), 0);
 }
 
@@ -72,11 +72,12 @@ TEST_F(MembershipTest, BadTokensAreRefusedWithTheirCause) {
 
 TEST_F(MembershipTest, RejoinReplacesTheOldIncarnationEvenInAFullCall) {
   start_cluster();
-  for (size_t index = 0; index < kMaxCallSize; ++index) join("member" + std::to_string(index));
+  for (size_t index = 0; index < kMaxVisibleMemberCount; ++index)
+    join("member" + std::to_string(index));
   TestClient& rejoined = join("member0");
   EXPECT_EQ(clients[0].removal, RemovalReason::kReplaced);
-  EXPECT_EQ(rejoined.core->get_member_id(), MemberId{kMaxCallSize + 1});
-  EXPECT_EQ(clients[1].core->get_roster().members.size(), kMaxCallSize);
+  EXPECT_EQ(rejoined.core->get_member_id(), MemberId{kMaxVisibleMemberCount + 1});
+  EXPECT_EQ(clients[1].core->get_roster().members.size(), kMaxVisibleMemberCount);
 }
 
 TEST_F(MembershipTest, ReusedNameGetsNewCallIdAndHigherVersion) {
@@ -138,7 +139,7 @@ TEST_F(MembershipTest, LargestCallFitsOneRecord) {
     join(std::to_string(index), call_name);
     run_admin_request(0, {Action::kKick, call_name, std::to_string(index)});
   }
-  for (size_t index = 0; index < kMaxCallSize; ++index) {
+  for (size_t index = 0; index < kMaxVisibleMemberCount; ++index) {
     TestClient& client = join(std::string(auth::kMaxNameSize, 'a' + index), call_name);
     EXPECT_EQ(wait_for_result(client, client.core->set_source_filter(network.now, filter)).outcome,
               Outcome::kSaved);
@@ -146,7 +147,7 @@ TEST_F(MembershipTest, LargestCallFitsOneRecord) {
   EXPECT_LE(clients.back().core->get_signed_roster().size(), membership::kMaxSignedRosterSize);
   erase_disk(0);
   start_node(0);
-  EXPECT_EQ(read_identities(0, call_name).size(), kMaxCallSize);
+  EXPECT_EQ(read_identities(0, call_name).size(), kMaxVisibleMemberCount);
 }
 
 TEST_F(MembershipTest, ReadsAndRepeatedJoinsWriteNothing) {

@@ -11,7 +11,8 @@ namespace {
 
 Roster draw_roster(Random& random) {
   Roster roster{"call", CallId{random()}, random()};
-  for (uint32_t index = random.draw_below(kMaxCallSize + 1); index < kMaxCallSize; ++index) {
+  for (uint32_t index = random.draw_below(kMaxVisibleMemberCount + 1);
+       index < kMaxVisibleMemberCount; ++index) {
     Member& member =
         roster.members.emplace_back(Member{MemberId{index + 1}, std::to_string(random())});
     member.locators = {static_cast<uint32_t>(random()),
