@@ -22,6 +22,9 @@ class SteppedPlatform final : public Platform {
   std::unique_ptr<Sockets> create_sockets(bool uses_gro) override {
     return system_.create_sockets(uses_gro);
   }
+  std::unique_ptr<SignalingClient> create_signaling_client() override {
+    return system_.create_signaling_client();
+  }
   std::jthread start_loop(const std::string& /*name*/, LoopPriority /*priority*/,
                           std::function<TimePoint()> tick) override {
     run_tick = std::move(tick);
