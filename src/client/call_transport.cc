@@ -52,13 +52,30 @@ void CallTransport::add_member(TimePoint now, CallId call, TransportMember& memb
   attachments_.announce_ticket(now, call, member.attachment);
   if (const std::optional<SocketAddress> address = attachments_.get_locators().reflexive_address)
     member.handle_reported_address(now, *address);
+  for (TransportMember* other : members_) {
+    if (other != &member) other->handle_member_change(now);
+  }
 }
 
 void CallTransport::remove_member(TimePoint now, TransportMember& member, const PeerTable& peers) {
   std::erase(members_, &member);
   rate_controller_.remove_member(peers);
   attachments_.remove_member(now, member.attachment);
-  request_updates(now);
+  for (TransportMember* other : members_) other->handle_member_change(now);
+}
+
+TransportMember* CallTransport::resolve_member(MemberId id, uint32_t epoch) {
+  TransportMember* newest = nullptr;
+  for (TransportMember* member : members_) {
+    AttachedMember& attachment = member->attachment;
+    if (attachment.id != id) continue;
+    if (attachment.epoch < epoch) {
+      attachment.is_superseded = true;
+    } else if (newest == nullptr || attachment.epoch > newest->attachment.epoch) {
+      newest = member;
+    }
+  }
+  return newest;
 }
 
 void CallTransport::set_topology(TimePoint now,
@@ -157,17 +174,19 @@ void CallTransport::handle_record(TimePoint now, link::Session& session, uint8_t
 
 void CallTransport::handle_relayed_media(TimePoint now, link::Session& session, uint8_t type,
                                          ByteView record) {
-  const std::optional<wire::MediaRecord> media = wire::parse_media_record(type, record);
+  std::optional<wire::MediaRecord> media = wire::parse_media_record(type, record);
   if (!media) return get_owner(session).handle_malformed_record();
   const link::Session& transport_session = get_transport_session(session);
   if (&transport_session != attachments_.get_primary_session())
     attachments_.probe_idle_primary(now);
   if (type == wire::kDownlinkMediaRecord)
-    return get_owner(session).handle_relayed_media(now, transport_session, *media);
+    return get_owner(session).handle_relayed_media(now, transport_session, *media, {});
+  const Payload storage(media->payload);
+  media->payload = storage.get_bytes();
   for (TransportMember* member : members_) {
     if (std::ranges::count(media->header.receivers, member->attachment.id,
                            &wire::Receiver::member) > 0) {
-      member->handle_relayed_media(now, session, *media);
+      member->handle_relayed_media(now, session, *media, storage);
     }
   }
 }

@@ -6,10 +6,10 @@
 namespace listcast::client {
 
 // A member as its CallTransport sees it. No method adds or removes a member.
-class TransportMember {
+class TransportMember : public LocalMember {
  public:
-  virtual ~TransportMember() = default;
-
+  // A member has been added, or has been removed and may be destroyed next.
+  virtual void handle_member_change(TimePoint now) = 0;
   // Something has changed from which the member derives its routes or rates.
   virtual void request_update(TimePoint now) = 0;
   // A peer sees the socket at a new address.
@@ -20,8 +20,9 @@ class TransportMember {
                                         bool may_have_new_address) = 0;
   virtual void handle_reported_address(TimePoint now, const SocketAddress& address) = 0;
   // `session` is the transport's with the relay that has delivered `record` for this member.
+  // `storage` holds the payload for all listed members, unless it is empty.
   virtual void handle_relayed_media(TimePoint now, const link::Session& session,
-                                    const wire::MediaRecord& record) = 0;
+                                    const wire::MediaRecord& record, const Payload& storage) = 0;
   // The session with the current relay has given up on a record of this member.
   virtual void handle_expired_media(TimePoint now, const wire::MediaRecord& record) = 0;
   virtual void handle_malformed_record() = 0;
@@ -62,6 +63,9 @@ class CallTransport final : private link::EndpointHandler {
   void remove_member(TimePoint now, TransportMember& member, const PeerTable& peers);
   // Oldest first.
   std::span<TransportMember* const> get_members() const { return members_; }
+  // `id` is known to have reached `epoch`. Marks its earlier members as superseded, and returns
+  // its newest other one, or null.
+  TransportMember* resolve_member(MemberId id, uint32_t epoch);
 
   void set_topology(TimePoint now, std::shared_ptr<const topology::Topology> topology);
   void set_directory_round_trip(TimePoint now, const TransportMember& member,

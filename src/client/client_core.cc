@@ -36,6 +36,10 @@ std::optional<Event> ClientCore::poll_event() {
   return implementation_->poll_event();
 }
 
+bool ClientCore::poll_packets(absl::FunctionRef<void(const PacketEvent&)> handle_packet) {
+  return implementation_->poll_packets(handle_packet);
+}
+
 RequestId ClientCore::join(TimePoint now) {
   return implementation_->join(now);
 }
@@ -135,7 +139,7 @@ std::optional<PeerStatus> ClientCore::find_peer_status(std::uint32_t member_id) 
   const Peer* peer = session ? session->get_peers().find_peer(MemberId{member_id}) : nullptr;
   if (peer == nullptr) return std::nullopt;
   return PeerStatus{peer->last_receive_time, peer->channel.has_peer_state(), peer->has_left,
-                    peer->channel.get_acknowledged_version()};
+                    peer->channel.get_acknowledged_version(), peer->local_member != nullptr};
 }
 
 void ClientCore::probe_peer(TimePoint now, std::uint32_t member_id) {
@@ -197,7 +201,7 @@ SendResult ClientCore::send(TimePoint now, std::uint8_t track_id,
 
 void ClientCore::flush(TimePoint now) {
   if (MediaSession* media_session = implementation_->find_media_session())
-    media_session->get_transport().handle_timeout(now);
+    media_session->flush_transport(now);
 }
 
 void ClientCore::discard_queued_packets(TimePoint now) {

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -49,6 +52,10 @@ struct ClientOptions {
   bool confirms_data = false;
   // Only for a gateway's clients. It takes their datagrams, and sends their records.
   std::shared_ptr<SharedPort> shared_port;
+  // With `shared_port`: called when the port or another core may have made this core's deadline
+  // earlier. It must not use a core. A packet does not cause it, so the driver polls all cores
+  // after each send.
+  std::function<void()> wake_driver;
 };
 
 struct PeerStatus {
@@ -61,6 +68,8 @@ struct PeerStatus {
   bool has_left = false;
   // Increases when the member answers probe_peer.
   std::uint64_t acknowledged_version = 0;
+  // Whether it shares this core's port. It is then heard without any network.
+  bool is_local = false;
 };
 
 // The sans-I/O state machine of one participant (one call name and identity) on one UDP socket.
@@ -88,6 +97,9 @@ class ClientCore {
   // handle_timeout. The event's views stay valid until the next call of those two; all other
   // methods may be called in between.
   std::optional<Event> poll_event();
+  // A faster poll_event for the packets that precede all other events. Returns whether no event is
+  // left.
+  bool poll_packets(absl::FunctionRef<void(const PacketEvent&)> handle_packet);
   // Turns the packets that poll_event has yet to return into lost gaps.
   void discard_queued_packets(TimePoint now);
 

@@ -112,6 +112,20 @@ std::optional<Event> ClientCore::Implementation::poll_data_event() {
   return event;
 }
 
+bool ClientCore::Implementation::poll_packets(
+    absl::FunctionRef<void(const PacketEvent&)> handle_packet) {
+  while (!events_.is_empty() && current_ != nullptr) {
+    auto* event = std::get_if<PacketEvent>(&events_.get_front());
+    if (event == nullptr ||
+        !admit_packet(event->packet, current_->media_session->get_peers(), statistics))
+      break;
+    const PacketEvent packet = std::move(*event);
+    events_.remove_front();
+    handle_packet(packet);
+  }
+  return events_.is_empty();
+}
+
 RequestId ClientCore::Implementation::join(TimePoint now) {
   if (current_) {
     return track_request(*current_, current_->directory.repeat_join(now), RequestKind::kJoin);
@@ -310,6 +324,7 @@ void ClientCore::Implementation::start_membership(TimePoint now, const crypto::K
   const MediaSession::Dependencies dependencies{settings,
                                                 membership->directory,
                                                 has_pending_events_,
+                                                options_.wake_driver,
                                                 sink_,
                                                 events_,
                                                 statistics,

@@ -8,6 +8,13 @@ Peer* find_accepted_peer(const PeerTable& peers, uint32_t sender_id) {
   return peer != nullptr && peer->is_accepted ? peer : nullptr;
 }
 
+// Returns null if the packet is filtered.
+Peer* find_accepted_sender(const PeerTable& peers, const PacketView& packet) {
+  Peer* peer = find_accepted_peer(peers, packet.sender_id);
+  return peer != nullptr && packet.sequence >= peer->first_sequences[packet.track_id] ? peer
+                                                                                      : nullptr;
+}
+
 Gap report_gap(Peer& peer, uint8_t track_id, uint64_t end_sequence, GapReason reason,
                ClientStatistics& statistics) {
   const uint64_t first_sequence = std::exchange(peer.unreported_sequences[track_id], end_sequence);
@@ -23,24 +30,27 @@ Gap report_gap(Peer& peer, uint8_t track_id, uint64_t end_sequence, GapReason re
 
 }  // namespace
 
+bool admit_packet(PacketView& packet, const PeerTable& peers, ClientStatistics& statistics) {
+  Peer* peer = find_accepted_sender(peers, packet);
+  if (peer == nullptr || peer->unreported_sequences[packet.track_id] < packet.sequence)
+    return false;
+  peer->unreported_sequences[packet.track_id] = packet.sequence + 1;
+  packet.sender_identity = peer->member.identity;
+  ++statistics.delivered_packet_count;
+  statistics.delivered_payload_bytes += packet.payload.size();
+  return true;
+}
+
 std::optional<Event> poll_deliverable_event(EventQueue& events, const PeerTable& peers,
                                             ClientStatistics& statistics) {
-  for (; !events.is_empty(); events.pop_event()) {
+  for (; !events.is_empty(); events.remove_front()) {
     if (auto* event = std::get_if<PacketEvent>(&events.get_front())) {
       PacketView& packet = event->packet;
-      Peer* peer = find_accepted_peer(peers, packet.sender_id);
-      if (peer == nullptr || packet.sequence < peer->first_sequences[packet.track_id]) {
-        ++statistics.filtered_packet_count;
-        continue;
-      }
-      if (peer->unreported_sequences[packet.track_id] < packet.sequence) {
+      if (admit_packet(packet, peers, statistics)) return events.pop_event();
+      if (Peer* peer = find_accepted_sender(peers, packet))
         return report_gap(*peer, packet.track_id, packet.sequence, GapReason::kSkipped, statistics);
-      }
-      peer->unreported_sequences[packet.track_id] = packet.sequence + 1;
-      packet.sender_identity = peer->member.identity;
-      ++statistics.delivered_packet_count;
-      statistics.delivered_payload_bytes += packet.payload.size();
-      return events.pop_event();
+      ++statistics.filtered_packet_count;
+      continue;
     }
     if (!std::holds_alternative<Gap>(events.get_front())) return events.pop_event();
     const Gap gap = std::get<Gap>(events.get_front());

@@ -10,6 +10,10 @@
 
 namespace listcast::client {
 
+// Returns whether `packet` is deliverable and is its track's next, without a gap to report first.
+// If so, counts it as delivered and sets its sender_identity.
+bool admit_packet(PacketView& packet, const PeerTable& peers, ClientStatistics& statistics);
+
 // Returns the next event of `events`, without the packets and gaps of senders that are not accepted
 // members of `peers`. What it has dropped is reported as skipped once the sender is accepted again.
 std::optional<Event> poll_deliverable_event(EventQueue& events, const PeerTable& peers,

@@ -87,8 +87,15 @@ void MediaSession::apply_roster(TimePoint now) {
     peer->is_permitted = membership::is_subscribed(other, *member);
     peer->channel.set_roster_version(now, roster.version);
   }
+  find_local_peers();
   apply_settings(now);
   update_state(now);
+}
+
+void MediaSession::find_local_peers() {
+  for (Peer& peer : peers_.list_peers())
+    peer.local_member = transport_->resolve_member(peer.member.id, peer.channel.get_peer_epoch());
+  router_.update_local_peers();
 }
 
 void MediaSession::apply_ticket(TimePoint now) {
@@ -147,8 +154,10 @@ void MediaSession::stop_media() {
 
 uint64_t MediaSession::send_packet(TimePoint now, uint8_t track_id, ByteView payload,
                                    PacketFlags flags) {
-  attachments_.handle_outgoing_packet(now);
-  if (now >= attachments_.get_next_deadline() || attachment.pending_update) update_state(now);
+  if (!router_.has_only_local_peers()) {
+    attachments_.handle_outgoing_packet(now);
+    if (now >= attachments_.get_next_deadline() || attachment.pending_update) update_state(now);
+  }
   if (!sender_.is_active(now, track_id)) {
     sender_.activate_track(now, track_id);
     update_state(now);
@@ -185,6 +194,7 @@ void MediaSession::close_sessions(TimePoint now) {
 
 void MediaSession::handle_timeout(TimePoint now) {
   if (!member_) return;
+  if (!local_messages_.empty()) handle_local_messages(now);
   if (now >= receiver_.get_next_deadline()) {
     const link::Session* primary = attachments_.get_primary_session();
     receiver_.handle_timeout(now, primary ? primary->get_pending_repair_time() : kNever);
@@ -205,7 +215,7 @@ void MediaSession::handle_timeout(TimePoint now) {
 
 TimePoint MediaSession::get_next_deadline() const {
   if (!member_) return kNever;
-  if (has_unreported_update_) return TimePoint{};
+  if (has_unreported_update_ || !local_messages_.empty()) return TimePoint{};
   return std::min({update_time_, attachments_.get_next_deadline(),
                    direct_sessions_.get_pinhole_deadline(), direct_sessions_.get_next_deadline(),
                    receiver_.get_next_deadline(), receiver_.get_report_deadline(),
@@ -298,7 +308,7 @@ void MediaSession::handle_reported_address(TimePoint now, const SocketAddress& a
 }
 
 void MediaSession::handle_relayed_media(TimePoint now, const link::Session& session,
-                                        const wire::MediaRecord& record) {
+                                        const wire::MediaRecord& record, const Payload& storage) {
   Peer* peer = peers_.find_peer(record.header.sender);
   const bool is_media = record.header.media_class != wire::MediaClass::kControl;
   // Only control messages are also sent to the third relay, which may be across a split.
@@ -307,7 +317,27 @@ void MediaSession::handle_relayed_media(TimePoint now, const link::Session& sess
   const bool is_media_path = third_path == nullptr || third_path->find_session() != &session;
   if (peer != nullptr && is_media_path && peer->overlay_check.handle_relayed_record(now, is_media))
     request_update(now);
-  handle_media_record(now, record.header.sender, record);
+  handle_media_record(now, record.header.sender, record, storage);
+}
+
+void MediaSession::receive_local_record(TimePoint now, const wire::MediaRecord& record,
+                                        const Payload& storage) {
+  const wire::MediaHeader& header = record.header;
+  if (header.media_class == wire::MediaClass::kControl) {
+    local_messages_.push_back({header.sender, header.track, storage});
+    return wake_driver();
+  }
+  const TimePoint deadline = receiver_.get_next_deadline();
+  receiver_.handle_media(now, header.sender, record, storage);
+  if (receiver_.get_next_deadline() < deadline || header.is_resent) wake_driver();
+}
+
+void MediaSession::handle_local_messages(TimePoint now) {
+  for (const auto& [sender, track, payload] : std::exchange(local_messages_, {})) {
+    handle_media_record(
+        now, sender,
+        {{.media_class = wire::MediaClass::kControl, .track = track}, payload.get_bytes()});
+  }
 }
 
 void MediaSession::handle_address_change(TimePoint now) {
@@ -324,11 +354,11 @@ void MediaSession::handle_address_change(TimePoint now) {
 }
 
 void MediaSession::handle_media_record(TimePoint now, MemberId sender,
-                                       const wire::MediaRecord& record) {
+                                       const wire::MediaRecord& record, const Payload& storage) {
   const bool is_media = record.header.media_class != wire::MediaClass::kControl;
   if (peers_.find_peer(sender) == nullptr) control_.handle_stray_record(now, sender, is_media);
   if (is_media) {
-    return receiver_.handle_media(now, sender, record);
+    return receiver_.handle_media(now, sender, record, storage);
   }
   if (record.header.track == kRepairTrack) {
     const Peer* peer = peers_.find_peer(sender);
@@ -338,7 +368,8 @@ void MediaSession::handle_media_record(TimePoint now, MemberId sender,
     return receiver_.handle_repair_message(*peer, *message);
   }
   const membership::RosterVersion version = dependencies_.directory.get_roster().version;
-  if (control_.handle_message(now, sender, record.payload)) request_update(now);
+  // The message may show that a local peer has resumed elsewhere.
+  if (control_.handle_message(now, sender, record.payload)) handle_member_change(now);
   dependencies_.is_directory_changed |= dependencies_.directory.get_roster().version != version ||
                                         !dependencies_.directory.is_member();
 }
@@ -362,8 +393,8 @@ void MediaSession::update_state(TimePoint now) {
   for (Peer& peer : peers_.list_peers()) {
     peer.overlay_check.update_state(
         now,
-        {has_unmuted_track && attachments_.has_relay(), peer.remote_state.has_no_relay(),
-         peer.find_direct_session() != nullptr},
+        {has_unmuted_track && attachments_.has_relay() && peer.local_member == nullptr,
+         peer.remote_state.has_no_relay(), peer.find_direct_session() != nullptr},
         peer.channel);
     // A later member may still be attaching. What it was sent meanwhile would be lost.
     peer.is_subscribed =
@@ -388,14 +419,13 @@ void MediaSession::update_state(TimePoint now) {
   sender_.resume_immediately(router_.get_mode() != previous_mode ? ~0 : rerouted_peers);
 
   const auto uplink_demand = uplink_planner_.update_plan(now, member_->id, state.tracks());
-  std::optional<double> capacity = rate_controller_.get_downlink_capacity();
-  if (!capacity || (settings.downlink_limit && settings.downlink_limit < capacity))
-    capacity = settings.downlink_limit;
-  downlink_demand_ = allocate_downlink(now, find_last_receive_time(), peers_, member_->id,
-                                       settings.video_preferences, capacity);
+  downlink_demand_ = allocate_downlink(
+      now, find_last_receive_time(), peers_, member_->id, settings.video_preferences,
+      rate_controller_.get_downlink_capacity(), settings.downlink_limit);
   // A source's mean rate does not show that an outdated limit delays its large frames.
   downlink_demand_.is_restricted |= receiver_.has_slow_frames(now);
-  rate_controller_.set_demand(now, peers_, uplink_demand, downlink_demand_);
+  rate_controller_.set_demand(now, peers_, uplink_demand,
+                              router_.has_only_local_peers() ? Demand{} : downlink_demand_);
   sender_.replay_history(now, TrackKind::kAudio, replay.audio_start_time, ~rerouted_peers);
   sender_.replay_history(now, TrackKind::kVideo, replay.video_start_time, ~rerouted_peers);
   sender_.refresh_static_video(now, replay.video_start_time, ~rerouted_peers);

@@ -33,6 +33,8 @@ class MediaSession final : private TransportMember, private link::EndpointHandle
     membership::DirectoryClient& directory;
     // Set after each use of `directory` that may have queued an event or moved its deadline.
     bool& is_directory_changed;
+    // See ClientOptions::wake_driver.
+    const std::function<void()>& wake_driver;
     DatagramSink& sink;
     EventQueue& events;
     ClientStatistics& statistics;
@@ -99,6 +101,9 @@ class MediaSession final : private TransportMember, private link::EndpointHandle
     endpoint_.abandon_failed_sessions(now, kRelaySessionTag);
   }
 
+  void flush_transport(TimePoint now) {
+    if (!router_.has_only_local_peers()) transport_->handle_timeout(now);
+  }
   // The records leave with the transport's next handle_timeout.
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const;
@@ -115,12 +120,28 @@ class MediaSession final : private TransportMember, private link::EndpointHandle
   }
 
  private:
-  void request_update(TimePoint now) override { update_time_ = std::min(update_time_, now); }
+  // A control record of a local member.
+  struct LocalMessage {
+    MemberId sender{};
+    TrackId track{};
+    Payload payload;
+  };
+
+  void request_update(TimePoint now) override {
+    update_time_ = std::min(update_time_, now);
+    wake_driver();
+  }
   void handle_address_change(TimePoint now) override;
   void handle_relay_established(TimePoint now, bool is_primary, bool may_have_new_address) override;
   void handle_reported_address(TimePoint now, const SocketAddress& address) override;
   void handle_relayed_media(TimePoint now, const link::Session& session,
-                            const wire::MediaRecord& record) override;
+                            const wire::MediaRecord& record, const Payload& storage) override;
+  void receive_local_record(TimePoint now, const wire::MediaRecord& record,
+                            const Payload& storage) override;
+  void handle_member_change(TimePoint now) override {
+    find_local_peers();
+    request_update(now);
+  }
   void handle_expired_media(TimePoint now, const wire::MediaRecord& record) override {
     sender_.handle_dropped_packet(now, record.header, peers_.find_slots(record.header.receivers));
   }
@@ -142,7 +163,13 @@ class MediaSession final : private TransportMember, private link::EndpointHandle
   uint64_t get_first_sequence() const { return dependencies_.epoch << kEpochShift; }
   void join_transport(TimePoint now, const membership::Member& member);
   void leave_transport(TimePoint now);
-  void handle_media_record(TimePoint now, MemberId sender, const wire::MediaRecord& record);
+  void wake_driver() const {
+    if (dependencies_.wake_driver) dependencies_.wake_driver();
+  }
+  void find_local_peers();
+  void handle_media_record(TimePoint now, MemberId sender, const wire::MediaRecord& record,
+                           const Payload& storage = {});
+  void handle_local_messages(TimePoint now);
   void remove_peer(TimePoint now, Peer& peer);
   void update_state(TimePoint now);
   void follow_relay_changes(TimePoint now, Peer& peer);
@@ -171,6 +198,8 @@ class MediaSession final : private TransportMember, private link::EndpointHandle
   MediaReceiver receiver_;
   LocatorPublisher locator_publisher_;
 
+  // They wait for handle_timeout, because their handlers send to a member that is still sending.
+  std::vector<LocalMessage> local_messages_;
   Demand downlink_demand_;
   // The transport's, when this member was added.
   uint64_t initial_failover_count_ = 0;

@@ -107,11 +107,12 @@ void BrowserSession::handle_connected(TimePoint now) {
 bool BrowserSession::handle_media(TimePoint now, const std::string& mid, size_t layer,
                                   ByteView payload, PacketFlags flags) {
   const std::optional<uint8_t> track_id = media_.get_local_tracks().find_track_id(mid, layer);
-  return client_ && track_id && client_->member.send_media(now, *track_id, payload, flags);
+  return client_ && track_id && client_->send_media(now, *track_id, payload, flags);
 }
 
 void BrowserSession::handle_keyframe_request(TimePoint now, webrtc::SourceId track) {
   if (client_) client_->core.request_keyframe(now, track.member_id, track.track_id);
+  timer_.wake();
 }
 
 void BrowserSession::handle_layer_change(TimePoint now) {
@@ -228,7 +229,7 @@ BrowserSample BrowserSession::take_sample(TimePoint now) {
 TimePoint BrowserSession::handle_timeout(TimePoint now) {
   run_guarded(now, [&] {
     if (now >= tick_time_) handle_tick();
-    if (client_) client_->member.handle_timeout(now);
+    if (client_) client_->handle_timeout(now);
     state_ == State::kClosed ? release_client() : media_.handle_timeout(now);
   });
   if (state_ == State::kClosed && !client_) {

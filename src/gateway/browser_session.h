@@ -11,7 +11,7 @@ namespace listcast::gateway {
 // One browser's signaling, with its media connection and, unless it is a standby, its client.
 // Sans-I/O. browser_session_requests.cc handles the requests, and browser_session.cc the rest.
 class BrowserSession final : MediaConnection::Handler,
-                             MemberClient::Handler,
+                             CallMember::Handler,
                              ConnectionTable::Connection {
  public:
   // The WebSocket has opened at `open_time`. `handle_finished` runs once the session is closed and
@@ -97,7 +97,9 @@ class BrowserSession final : MediaConnection::Handler,
   void send_error(const SignalingError& error, std::string_view request_type,
                   bool is_fatal) override;
   bool is_backlogged() const override;
-  void handle_video_output() override { timer_.wake(); }
+  void handle_media_output(TimePoint now, TimePoint deadline) override {
+    timer_.advance_deadline(now, deadline);
+  }
   void handle_joined() override;
   void handle_left() override;
   void handle_state(const std::string& state) override;

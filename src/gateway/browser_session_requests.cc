@@ -102,7 +102,7 @@ void BrowserSession::handle_request(const JoinRequest& request) {
 void BrowserSession::create_client(const std::string& token, uint64_t join_order) {
   client_ = std::make_unique<MemberClient>(resources_, token, join_order,
                                            media_.get_peer_connection(), media_.get_local_tracks(),
-                                           static_cast<MemberClient::Handler&>(*this));
+                                           timer_, static_cast<CallMember::Handler&>(*this));
 }
 
 // TCP also delivers the messages of a page that has been reloaded since. A message proves only that

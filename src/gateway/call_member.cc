@@ -26,11 +26,10 @@ void CallMember::send_if_changed(Report event) {
   if (reported_event != event) handler_.send_event(reported_event.emplace(std::move(event)));
 }
 
-void CallMember::handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram,
-                                 Duration read_delay) {
+bool CallMember::deliver_packets(TimePoint now) {
   now_ = now;
-  core_.handle_datagram(now, source, datagram, read_delay);
-  dispatch_events();
+  return core_.poll_packets(
+      [&](const client::PacketEvent& event) { handle_packet(source_packets_.get_packet(event)); });
 }
 
 void CallMember::dispatch_events() {
@@ -368,6 +367,7 @@ void CallMember::handle_packet(const rtp::SourcePacket& packet) {
   if (const rtp::Packet* media = packet.get_media())
     speaker_detector_.add_packet(now_, view.sender_id, *media);
   connection_.send_packet(now_, track->source, packet, *track->codec);
+  handler_.handle_media_output(now_, connection_.get_next_deadline());
 }
 
 void CallMember::deliver_video(TimePoint now, const rtp::SourcePacket& packet, bool is_shed) {
@@ -377,7 +377,7 @@ void CallMember::deliver_video(TimePoint now, const rtp::SourcePacket& packet, b
   connection_.get_downlink().set_shedding(is_shed);
   connection_.send_packet(now, track->source, packet, *track->codec);
   connection_.get_downlink().set_shedding(false);
-  handler_.handle_video_output();
+  handler_.handle_media_output(now, connection_.get_next_deadline());
 }
 
 void CallMember::on_gap(const Gap& gap) {

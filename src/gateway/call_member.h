@@ -21,8 +21,8 @@ class CallMember final : private Listener, private VideoScheduler::Receiver {
     virtual void send_event(const Event& event) = 0;
     // Whether the browser is behind in reading. Reports then wait, and only the newest is sent.
     virtual bool is_backlogged() const = 0;
-    // The scheduler has passed video to the connection, so handle_timeout is due.
-    virtual void handle_video_output() = 0;
+    // The connection has been given a packet, and is due at `deadline`.
+    virtual void handle_media_output(TimePoint now, TimePoint deadline) = 0;
     virtual void handle_joined() = 0;
     // The leave is saved.
     virtual void handle_left() = 0;
@@ -45,9 +45,9 @@ class CallMember final : private Listener, private VideoScheduler::Receiver {
         video_(scheduler, *this),
         token_(std::move(token)) {}
 
-  // `datagram` is for the core.
-  void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram,
-                       Duration read_delay);
+  // Passes the packets at the front of the core's events to the connection. Returns false if
+  // another event is waiting, for which handle_timeout is due.
+  bool deliver_packets(TimePoint now);
   // Returns whether the track has accepted `payload`.
   bool send_media(TimePoint now, uint8_t track_id, ByteView payload, PacketFlags flags);
   // Throws SignalingError.

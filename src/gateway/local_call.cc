@@ -12,15 +12,61 @@ std::shared_ptr<LocalCall> LocalCall::find_or_create(CoreResources& resources,
   return call;
 }
 
+LocalCall::LocalCall(CoreResources& resources, std::string name)
+    : resources_(resources),
+      name_(std::move(name)),
+      port_(resources.host.open_cluster_port(has_ipv6_nodes(*resources.config),
+                                             std::bind_front(&LocalCall::handle_batches, this))),
+      shared_port_(std::make_shared<client::SharedPort>(*port_, resources.random)),
+      timer_(resources.timers, std::bind_front(&LocalCall::handle_timeout, this)) {}
+
+template <typename Function>
+void LocalCall::run_port(TimePoint now, Function function) {
+  try {
+    function();
+  } catch (const std::exception&) {
+    for (MemberClient* client : clients_) client->record_failure();
+  }
+  for (MemberClient* client : clients_)
+    client->timer_.advance_deadline(now, client->core.get_next_deadline());
+}
+
+void LocalCall::handle_batches(TimePoint now, std::span<const ReceivedBatch> batches) {
+  run_port(now, [&] {
+    for (const ReceivedBatch& batch : batches) {
+      resources_.video.note_read_delay(batch.read_delay);
+      resources_.max_read_delay = std::max(resources_.max_read_delay, batch.read_delay);
+      split_datagram_batch(batch.bytes, batch.datagram_size, [&](MutableBytes datagram) {
+        shared_port_->handle_datagram(now, batch.source, datagram, batch.read_delay);
+        deliver_packets(now, /*sender=*/nullptr);
+      });
+    }
+  });
+  timer_.advance_deadline(now, shared_port_->get_next_deadline());
+}
+
+TimePoint LocalCall::handle_timeout(TimePoint now) {
+  run_port(now, [&] { shared_port_->handle_timeout(now); });
+  return shared_port_->get_next_deadline();
+}
+
+void LocalCall::deliver_packets(TimePoint now, const MemberClient* sender) {
+  for (MemberClient* client : clients_) {
+    if (client == sender) continue;
+    try {
+      // Other events change the session's state, and wait for its timer.
+      if (!client->member.deliver_packets(now)) client->timer_.wake();
+    } catch (const std::exception&) {
+      client->record_failure();
+    }
+  }
+}
+
 MemberClient::MemberClient(CoreResources& resources, const std::string& token, uint64_t join_order,
                            webrtc::PeerConnection& connection, const LocalTracks& local_tracks,
-                           Handler& handler)
+                           TimerQueue::Timer& timer, CallMember::Handler& handler)
     : call_(LocalCall::find_or_create(resources, read_claims(token).call)),
-      port_(resources.host.open_cluster_port(
-          has_ipv6_nodes(*resources.config),
-          [this, &handler](TimePoint now, std::span<const ReceivedBatch> batches) {
-            handler.run_guarded(now, [&] { handle_batches(now, batches); });
-          })),
+      timer_(timer),
       core({.topology = resources.config->topology,
             .token = token,
             .site = resources.config->node.site,
@@ -28,22 +74,37 @@ MemberClient::MemberClient(CoreResources& resources, const std::string& token, u
             .join_order = join_order,
             .exchanges_peer_data = true,
             .gateway_credential = telemetry::make_gateway_credential(
-                resources.config->keys.gateway.front(), resources.config->node.name)},
-           *port_, resources.random),
+                resources.config->keys.gateway.front(), resources.config->node.name),
+            .shared_port = call_->shared_port_,
+            .wake_driver = [&timer] { timer.wake(); }},
+           *call_->port_, resources.random),
       member(core, token, connection, local_tracks, resources.video, resources.source_packets,
              handler) {
   call_->clients_.push_back(this);
 }
 
-void MemberClient::handle_batches(TimePoint now, std::span<const ReceivedBatch> batches) {
-  CoreResources& resources = call_->resources_;
-  for (const ReceivedBatch& batch : batches) {
-    resources.video.note_read_delay(batch.read_delay);
-    resources.max_read_delay = std::max(resources.max_read_delay, batch.read_delay);
-    split_datagram_batch(batch.bytes, batch.datagram_size, [&](MutableBytes datagram) {
-      member.handle_datagram(now, batch.source, datagram, batch.read_delay);
-    });
-  }
+MemberClient::~MemberClient() {
+  std::erase(call_->clients_, this);
+  // The relays have to learn of the departure.
+  call_->timer_.wake();
+}
+
+bool MemberClient::send_media(TimePoint now, uint8_t track_id, ByteView payload,
+                              PacketFlags flags) {
+  const bool is_accepted = member.send_media(now, track_id, payload, flags);
+  call_->deliver_packets(now, this);
+  return is_accepted;
+}
+
+void MemberClient::handle_timeout(TimePoint now) {
+  if (failure_) std::rethrow_exception(failure_);
+  member.handle_timeout(now);
+  call_->timer_.advance_deadline(now, call_->shared_port_->get_next_deadline());
+}
+
+void MemberClient::record_failure() {
+  failure_ = std::current_exception();
+  timer_.wake();
 }
 
 auth::TokenClaims read_claims(const std::string& token) {

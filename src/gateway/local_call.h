@@ -1,7 +1,8 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
+#include <exception>
 
+#include "client/shared_port.h"
 #include "gateway/call_member.h"
 #include "gateway/core_resources.h"
 
@@ -9,7 +10,8 @@ namespace listcast::gateway {
 
 class MemberClient;
 
-// The browsers of one call on this gateway, which share one thread. Sans-I/O.
+// The browsers of one call on this gateway. They share one thread, one socket towards the cluster
+// and their relay sessions, and exchange packets without a relay. Sans-I/O.
 //
 // Only the directory can verify a token. A client that has not joined has therefore only claimed
 // the call's name, and joined ones can be in different instances of the call.
@@ -19,8 +21,7 @@ class LocalCall {
   static std::shared_ptr<LocalCall> find_or_create(CoreResources& resources,
                                                    const std::string& name);
 
-  LocalCall(CoreResources& resources, std::string name)
-      : resources_(resources), name_(std::move(name)) {}
+  LocalCall(CoreResources& resources, std::string name);
   LocalCall(const LocalCall&) = delete;
   LocalCall& operator=(const LocalCall&) = delete;
   ~LocalCall() { resources_.calls.erase(name_); }
@@ -31,37 +32,54 @@ class LocalCall {
  private:
   friend class MemberClient;
 
+  void handle_batches(TimePoint now, std::span<const ReceivedBatch> batches);
+  TimePoint handle_timeout(TimePoint now);
+  // Passes the packets that wait in the cores, other than that of `sender`, to their browsers.
+  void deliver_packets(TimePoint now, const MemberClient* sender);
+  // Runs `function`, which uses `shared_port_`, and follows the deadlines that it changes. An
+  // exception ends all sessions.
+  template <typename Function>
+  void run_port(TimePoint now, Function function);
+
   CoreResources& resources_;
   const std::string name_;
   std::vector<MemberClient*> clients_;
+  const std::unique_ptr<ClusterPort> port_;
+  const std::shared_ptr<client::SharedPort> shared_port_;
+  TimerQueue::Timer timer_;
 };
 
 // One browser's client in a LocalCall.
 class MemberClient {
  public:
-  class Handler : public CallMember::Handler {
-   public:
-    // Runs `function`, and then makes CallMember::handle_timeout due. An exception ends the session
-    // and destroys the client.
-    virtual void run_guarded(TimePoint now, absl::FunctionRef<void()> function) = 0;
-  };
-
-  // All references outlive the client. Throws SignalingError for an invalid `token`.
+  // All references outlive the client. `timer` calls handle_timeout. Throws SignalingError for an
+  // invalid `token`.
   MemberClient(CoreResources& resources, const std::string& token, uint64_t join_order,
                webrtc::PeerConnection& connection, const LocalTracks& local_tracks,
-               Handler& handler);
+               TimerQueue::Timer& timer, CallMember::Handler& handler);
   MemberClient(const MemberClient&) = delete;
   MemberClient& operator=(const MemberClient&) = delete;
-  ~MemberClient() { std::erase(call_->clients_, this); }
+  ~MemberClient();
 
-  // The datagrams that the full buffers of its socket have dropped.
-  uint64_t get_drop_count() const { return port_->get_drop_count(); }
+  // Like CallMember::send_media, and delivers the packet to the other browsers of the LocalCall.
+  bool send_media(TimePoint now, uint8_t track_id, ByteView payload, PacketFlags flags);
+  // Call it after each use of `core` or `member`. Rethrows what has failed on behalf of another
+  // client or of the socket.
+  void handle_timeout(TimePoint now);
+
+  // The datagrams that the full buffers of the call's socket have dropped since its creation.
+  uint64_t get_drop_count() const { return call_->port_->get_drop_count() - initial_drop_count_; }
 
  private:
-  void handle_batches(TimePoint now, std::span<const ReceivedBatch> batches);
+  friend class LocalCall;
+
+  // Call it in a catch block.
+  void record_failure();
 
   const std::shared_ptr<LocalCall> call_;
-  const std::unique_ptr<ClusterPort> port_;
+  TimerQueue::Timer& timer_;
+  const uint64_t initial_drop_count_ = call_->port_->get_drop_count();
+  std::exception_ptr failure_;
 
  public:
   client::ClientCore core;

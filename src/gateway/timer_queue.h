@@ -45,6 +45,14 @@ class TimerQueue {
     void wake() {
       if (!is_linked()) queue_.ready_timers_.push_back(*this);
     }
+    // Runs the callback at `deadline`, unless that is due earlier.
+    void advance_deadline(TimePoint now, TimePoint deadline) {
+      if (deadline <= now) {
+        wake();
+      } else if (deadline < (*handle_).deadline) {
+        set_deadline(deadline);
+      }
+    }
 
    private:
     friend class TimerQueue;

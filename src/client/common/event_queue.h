@@ -31,8 +31,14 @@ class EventQueue {
 
   Event pop_event() {
     Event event = std::move(events_[front_index_]);
-    if (++front_index_ == events_.size()) erase_polled_events();
+    remove_front();
     return event;
+  }
+
+  void remove_front() {
+    if (++front_index_ < events_.size()) return;
+    events_.clear();
+    front_index_ = 0;
   }
 
   // Replaces each run of consecutive packets of one track with a lost gap.

@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "client/common/control_channel.h"
+#include "client/common/local_member.h"
 #include "client/common/overlay_check.h"
 #include "client/common/timing_profile.h"
 #include "link/session.h"
@@ -29,7 +30,7 @@ constexpr uint16_t to_bit(size_t index) {
 }
 
 // How media reaches a peer.
-enum class Route : uint8_t { kNone, kRelay, kDirect };
+enum class Route : uint8_t { kNone, kRelay, kDirect, kLocal };
 
 struct Peer {
   Peer(size_t slot_index, const membership::Member& roster_member)
@@ -70,6 +71,8 @@ struct Peer {
   // Per track, see proto::Track.first_sequence.
   std::array<uint64_t, kMaxTracksPerMember> first_sequences{};
   Route route = Route::kNone;
+  // Its core, if that shares this client's transport and has the newest epoch that is known here.
+  LocalMember* local_member = nullptr;
   // Its primary relay and this client's, at the last update.
   RelayId remote_relay = kNoRelay;
   RelayId local_relay = kNoRelay;

@@ -162,7 +162,8 @@ bool LocatorPublisher::republish_address(TimePoint now, const membership::Member
   if (!attachments_.has_relay() && member.grants.can_share_address) {
     for (const Peer& peer : peers_.list_peers()) {
       const link::Session* session = peer.find_direct_session();
-      if (peer.member.grants.can_share_address && (session == nullptr || !session->is_responsive()))
+      if (peer.local_member == nullptr && peer.member.grants.can_share_address &&
+          (session == nullptr || !session->is_responsive()))
         unreachable_peers |= to_bit(peer.slot);
     }
   }

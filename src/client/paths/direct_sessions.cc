@@ -140,7 +140,7 @@ void DirectSessions::update_sessions(TimePoint now, bool needs_sessions, bool ha
   for (Peer& peer : peers_.list_peers()) {
     report_observed_addresses(peer);
     const bool is_needed = needs_sessions || peer.overlay_check.needs_direct_session();
-    if (!may_share_addresses(peer)) {
+    if (!may_share_addresses(peer) || peer.local_member != nullptr) {
       close_sessions(now, peer);
     } else if (const std::optional<SocketAddress> address = select_address(now, peer, is_needed)) {
       update_session(now, peer, *address, is_needed);

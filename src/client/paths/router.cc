@@ -36,7 +36,7 @@ PeerMask Router::update_routes(TimePoint now) {
 
   relayed_peers_ = direct_peers_ = duplicated_peers_ = forwarded_peers_ = 0;
   for (const Peer& peer : peers_.list_peers()) {
-    if (peer.find_direct_session() == nullptr) continue;
+    if (peer.find_direct_session() == nullptr || peer.local_member != nullptr) continue;
     if (!has_relay || peer.remote_state.has_no_relay() || peer.overlay_check.is_bypassed()) {
       direct_peers_ |= to_bit(peer.slot);
     } else if (attachments_.expects_relay_loss(now)) {
@@ -60,7 +60,9 @@ PeerMask Router::update_routes(TimePoint now) {
     main_ingress_.list_entries[peer.slot] = make_list_entry(now, peer.member);
     duplicate_ingress_.list_entries[peer.slot] = make_duplicate_entry(now, peer.member);
     Route route = Route::kNone;
-    if ((direct_peers_ & to_bit(peer.slot)) != 0) {
+    if (peer.local_member != nullptr) {
+      route = Route::kLocal;
+    } else if ((direct_peers_ & to_bit(peer.slot)) != 0) {
       route = Route::kDirect;
     } else if (relays[0] != kNoRelay && (has_relay || direct_peers_ == 0)) {
       // While the uplink has no other use, a relay that seems to have failed is worth trying.
@@ -70,6 +72,17 @@ PeerMask Router::update_routes(TimePoint now) {
     if (std::exchange(peer.route, route) != route) changed_peers |= to_bit(peer.slot);
   }
   return changed_peers;
+}
+
+void Router::update_local_peers() {
+  const auto peers = peers_.list_peers();
+  local_peers_ = 0;
+  for (const Peer& peer : peers) {
+    local_members_[peer.slot] = peer.local_member;
+    if (peer.local_member != nullptr) local_peers_ |= to_bit(peer.slot);
+  }
+  has_only_local_peers_ =
+      local_peers_ != 0 && std::cmp_equal(std::popcount(local_peers_), peers.size());
 }
 
 // A relay that has failed for this client has probably failed for `member` too. The overlay may
@@ -148,16 +161,17 @@ void Router::set_forwarder(const Peer* forwarder, PeerMask receivers) {
 }
 
 Router::Branches Router::split_receivers(const OutgoingPacket& packet) const {
-  Branches branches{.relayed = static_cast<PeerMask>(packet.receivers & relayed_peers_)};
+  const PeerMask receivers = packet.receivers & ~local_peers_;
+  Branches branches{.relayed = static_cast<PeerMask>(receivers & relayed_peers_)};
   if (packet.is_probe || to_integer(packet.track) >= kFirstForwardedTrackId) return branches;
   if (packet.media_class == wire::MediaClass::kVideo) {
     // The direct handshakes need the uplink.
     if (mode_ == TransportMode::kDirect) branches.relayed = 0;
-    branches.forwarded = packet.receivers & forwarded_peers_;
+    branches.forwarded = receivers & forwarded_peers_;
   } else {
-    branches.direct = packet.receivers & duplicated_peers_;
+    branches.direct = receivers & duplicated_peers_;
   }
-  branches.direct |= packet.receivers & direct_peers_ & ~branches.forwarded;
+  branches.direct |= receivers & direct_peers_ & ~branches.forwarded;
   return branches;
 }
 
@@ -169,15 +183,25 @@ size_t Router::estimate_wire_size(const OutgoingPacket& packet) const {
 }
 
 void Router::send_packet(TimePoint now, const OutgoingPacket& packet) const {
+  wire::MediaRecord record{{.media_class = packet.media_class,
+                            .is_probe = packet.is_probe,
+                            .track = packet.track,
+                            .sender = member_.id,
+                            .sequence = packet.sequence,
+                            .is_keyframe = packet.flags.is_keyframe,
+                            .is_end_of_frame = packet.flags.is_end_of_frame,
+                            .is_resent = packet.is_resent},
+                           packet.payload.get_bytes()};
+  // Only a relay consumes probes.
+  for_each_slot(packet.is_probe ? 0 : packet.receivers & local_peers_, [&](size_t slot) {
+    local_members_[slot]->receive_local_record(now, record, packet.payload);
+  });
+  if ((packet.receivers & ~local_peers_) != 0) send_remote_packet(now, packet, record.header);
+}
+
+void Router::send_remote_packet(TimePoint now, const OutgoingPacket& packet,
+                                wire::MediaHeader& header) const {
   const auto [relayed, forwarded, direct] = split_receivers(packet);
-  wire::MediaHeader header{.media_class = packet.media_class,
-                           .is_probe = packet.is_probe,
-                           .track = packet.track,
-                           .sender = member_.id,
-                           .sequence = packet.sequence,
-                           .is_keyframe = packet.flags.is_keyframe,
-                           .is_end_of_frame = packet.flags.is_end_of_frame,
-                           .is_resent = packet.is_resent};
   const auto send_with_list = [&](link::Session* session, uint8_t type, PeerMask receivers,
                                   const Ingress& ingress) {
     header.receivers.clear();
@@ -221,6 +245,8 @@ void Router::send_control(TimePoint now, const membership::Member& receiver,
   const Payload payload(message);
   wire::MediaHeader header{
       .media_class = wire::MediaClass::kControl, .track = kControlTrack, .sender = member_.id};
+  if (const Peer* peer = peers_.find_peer(receiver.id); peer && peer->local_member)
+    return peer->local_member->receive_local_record(now, {header, payload.get_bytes()}, payload);
   send_media_record(now, direct_session, kDirectMediaRecord, wire::kDownlinkMediaRecord, header,
                     payload);
   if (!attachments_.has_relay()) return;

@@ -11,7 +11,8 @@ inline constexpr size_t kPacketOverhead = 64;
 inline constexpr size_t kListEntrySize = sizeof(wire::Receiver);
 
 // Decides how each peer is reached, and turns a packet into one record per next hop: one with the
-// Xcast list for each relay in use, one for a forwarding member, and one per direct receiver.
+// Xcast list for each relay in use, one for a forwarding member, and one per direct receiver. A
+// local member gets the packet itself.
 class Router {
  public:
   Router(const PeerTable& peers, const AttachmentSet& attachments, const AttachedMember& member,
@@ -20,6 +21,11 @@ class Router {
 
   // Sets Peer::route of every peer, and returns the peers whose route changed.
   PeerMask update_routes(TimePoint now);
+  // Follows Peer::local_member, and has to be called after each change of one.
+  void update_local_peers();
+  PeerMask get_local_peers() const { return local_peers_; }
+  // False without peers.
+  bool has_only_local_peers() const { return has_only_local_peers_; }
   // This member's video for `receivers` goes through `forwarder`, which may be null.
   void set_forwarder(const Peer* forwarder, PeerMask receivers);
   TransportMode get_mode() const { return mode_; }
@@ -57,12 +63,18 @@ class Router {
   bool is_suspected(TimePoint now, RelayId relay) const;
   RelayId find_common_relay() const;
   link::Session* find_session(const Ingress& ingress) const;
+  void send_remote_packet(TimePoint now, const OutgoingPacket& packet,
+                          wire::MediaHeader& header) const;
   Branches split_receivers(const OutgoingPacket& packet) const;
 
   const PeerTable& peers_;
   const AttachmentSet& attachments_;
   const AttachedMember& member_;
   const ForwardingSigner& signer_;
+  PeerMask local_peers_ = 0;
+  bool has_only_local_peers_ = false;
+  // A copy, so that a packet does not visit every Peer.
+  std::array<LocalMember*, kMaxPeerCount> local_members_{};
   TransportMode mode_ = TransportMode::kConnecting;
   PeerMask relayed_peers_ = 0;
   PeerMask direct_peers_ = 0;

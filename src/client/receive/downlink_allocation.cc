@@ -100,15 +100,14 @@ void request_video_limits(TimePoint now, const PeerTable& peers, std::span<Layer
   }
 }
 
-}  // namespace
-
-Demand allocate_downlink(TimePoint now, TimePoint receive_time, const PeerTable& peers,
-                         MemberId member, const VideoPreferences& preferences,
-                         std::optional<double> capacity) {
+// Divides `capacity` among `senders`.
+Demand allocate_share(TimePoint now, TimePoint receive_time, const PeerTable& peers,
+                      std::span<Peer* const> senders, const VideoPreferences& preferences,
+                      std::optional<double> capacity) {
   Demand demand{.is_starved = true};
   double budget = capacity ? *capacity * kFillRatio : std::numeric_limits<double>::infinity();
   std::map<uint8_t, std::vector<LayerChoice>, std::greater<>> choices_by_priority;
-  for (Peer* peer : list_peers_after(peers, member)) {
+  for (Peer* peer : senders) {
     const VideoPreference preference = find_preference(preferences, *peer);
     const auto is_expected = [&](const proto::Track& track) {
       return track.is_video() && !track.is_muted() &&
@@ -159,6 +158,30 @@ Demand allocate_downlink(TimePoint now, TimePoint receive_time, const PeerTable&
   }
   const auto has_video = [](const auto& entry) { return !entry.second.empty(); };
   return std::ranges::any_of(choices_by_priority, has_video) ? demand : Demand{};
+}
+
+}  // namespace
+
+Demand allocate_downlink(TimePoint now, TimePoint receive_time, const PeerTable& peers,
+                         MemberId member, const VideoPreferences& preferences,
+                         std::optional<double> link_capacity, std::optional<double> user_capacity) {
+  const auto allocate = [&](std::span<Peer* const> senders, std::optional<double> capacity) {
+    return allocate_share(now, receive_time, peers, senders, preferences, capacity);
+  };
+  std::vector<Peer*> senders = list_peers_after(peers, member);
+  if (!link_capacity || (user_capacity && user_capacity < link_capacity))
+    return allocate(senders, user_capacity);
+  const auto local = std::ranges::stable_partition(
+      senders, [](const Peer* peer) { return peer->local_member == nullptr; });
+  const Demand remote_demand = allocate({senders.begin(), local.begin()}, link_capacity);
+  if (local.empty()) return remote_demand;
+  if (user_capacity)
+    *user_capacity -= std::min(*link_capacity, remote_demand.bits_per_second / kFillRatio);
+  Demand demand = allocate(local, user_capacity);
+  demand.bits_per_second += remote_demand.bits_per_second;
+  demand.is_restricted |= remote_demand.is_restricted;
+  demand.has_paused_video |= remote_demand.has_paused_video;
+  return demand;
 }
 
 }  // namespace listcast::client

@@ -195,8 +195,10 @@ uint64_t MediaSender::send_packet(TimePoint now, uint8_t track_id, ByteView payl
                               Payload(encode_header(track, header, buffer), payload),
                               header.sequence,
                               flags};
-  track.history.add_packet(now, packet);
   router_.send_packet(now, packet);
+  // A local member misses nothing, and has no path to probe.
+  if ((track.listed & ~router_.get_local_peers()) == 0) return header.sequence;
+  track.history.add_packet(now, packet);
   if (sends_probes_ && now >= track.probe_time) {
     track.probe_time = now + telemetry::get_probe_interval(is_video);
     const auto failover = router_.find_recent_failover(now);
@@ -210,7 +212,7 @@ uint64_t MediaSender::send_packet(TimePoint now, uint8_t track_id, ByteView payl
 void MediaSender::handle_first_path(TimePoint now) {
   for (size_t id = 0; id < tracks_.size(); ++id) {
     Track& track = tracks_[id];
-    if (!is_video_track(id) || track.listed == 0 ||
+    if (!is_video_track(id) || (track.listed & ~router_.get_local_peers()) == 0 ||
         now - track.pause_end_time < kMinKeyframeRequestInterval)
       continue;
     // A new keyframe gives a picture sooner than this backlog.
@@ -251,7 +253,8 @@ void MediaSender::replay_history(TimePoint now, TrackKind kind, TimePoint since,
 void MediaSender::refresh_static_video(TimePoint now, TimePoint since, PeerMask receivers) {
   for (size_t id = 0; id < tracks_.size(); ++id) {
     if (is_static_video(now, id) && tracks_[id].last_send_time >= since &&
-        (tracks_[id].listed & receivers & ~router_.get_direct_peers()) != 0)
+        (tracks_[id].listed & receivers & ~router_.get_direct_peers() &
+         ~router_.get_local_peers()) != 0)
       request_keyframe(now, id);
   }
 }
@@ -459,9 +462,10 @@ void MediaSender::begin_frame(TimePoint now, uint8_t track_id, bool is_keyframe)
       track.keyframe_interval = interval;
   }
   PeerMask selected = track.selected;
-  if (rate_controller_.is_overloaded(Route::kDirect)) {
-    const PeerMask dropped_peers =
-        rate_controller_.is_overloaded(Route::kRelay) ? ~0 : router_.get_direct_peers();
+  if (!router_.has_only_local_peers() && rate_controller_.is_overloaded(Route::kDirect)) {
+    const PeerMask dropped_peers = rate_controller_.is_overloaded(Route::kRelay)
+                                       ? ~router_.get_local_peers()
+                                       : router_.get_direct_peers();
     // The next keyframe need not wait for stale frames, unless they may be the previous keyframe.
     if (now - kMaxVideoQueueDelay > keyframe_time_) rate_controller_.discard_backlog(now);
     // The following frames cannot be decoded without this one.
@@ -486,7 +490,8 @@ void MediaSender::begin_frame(TimePoint now, uint8_t track_id, bool is_keyframe)
   if (track.keyframe_sequence && !is_keyframe) {
     // Behind a longer backlog, the keyframe would cause the next drop.
     const Route route = (added & ~router_.get_direct_peers()) != 0 ? Route::kRelay : Route::kDirect;
-    if (added != 0 && !rate_controller_.has_long_backlog(route)) {
+    if ((added & router_.get_local_peers()) != 0 ||
+        (added != 0 && !rate_controller_.has_long_backlog(route))) {
       request_keyframe_within_budget(now, track_id, added);
     }
     added &= ~(track.awaiting_keyframe | on_other_layer);

@@ -108,6 +108,19 @@ void allocate_direct_video(const UplinkRequest& request, double budget,
   }
 }
 
+// Each local receiver gets the best layer that it accepts.
+void allocate_local_tracks(const UplinkRequest& request, UplinkAllocation& allocation) {
+  for (const UplinkTrack& track : request.audio_tracks)
+    allocation.receivers[track.id] |= request.local_receivers;
+  for (const auto& source : request.video_sources) {
+    PeerMask unserved = request.local_receivers;
+    for (auto track = source.rbegin(); track != source.rend(); ++track) {
+      allocation.receivers[track->id] |= unserved & ~track->declining_receivers;
+      unserved &= track->declining_receivers;
+    }
+  }
+}
+
 }  // namespace
 
 UplinkAllocation allocate_uplink(const UplinkRequest& request) {
@@ -125,6 +138,7 @@ UplinkAllocation allocate_uplink(const UplinkRequest& request) {
       video_budget - allocate_listed_video(request, listed_budget, allocation);
   allocate_direct_video(request, allocation.forwarding_budget - request.forwarded_bits_per_second,
                         allocation);
+  allocate_local_tracks(request, allocation);
   return allocation;
 }
 

@@ -29,6 +29,8 @@ struct UplinkRequest {
   std::vector<std::vector<UplinkTrack>> video_sources;
   // The subscribed peers that one copy with a list reaches.
   PeerMask listed_receivers = 0;
+  // The subscribed peers on this host, whose packets do not use the uplink.
+  PeerMask local_receivers = 0;
   // The slots of the subscribed peers that need a copy of their own, in order of preference.
   std::vector<size_t> direct_receivers;
   // Set if the list goes to a forwarding member instead of a relay. It carries only video, up to

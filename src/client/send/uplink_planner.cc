@@ -30,7 +30,7 @@ size_t count_video_copies(const UplinkRequest& request, const UplinkAllocation& 
 PeerMask find_restricted_peers(const UplinkRequest& request) {
   PeerMask peers = 0;
   for (const auto& source : request.video_sources) peers |= source.back().declining_receivers;
-  return peers;
+  return peers & ~request.local_receivers;
 }
 
 bool has_unmeasured_video(const UplinkRequest& request) {
@@ -93,6 +93,7 @@ UplinkRequest UplinkPlanner::build_request(TimePoint now, const Tracks& tracks,
   for (const Peer* peer : ordered_peers) {
     if (!peer->is_subscribed) continue;
     if (peer->route == Route::kRelay) request.listed_receivers |= to_bit(peer->slot);
+    if (peer->route == Route::kLocal) request.local_receivers |= to_bit(peer->slot);
     if (peer->route == Route::kDirect) request.direct_receivers.push_back(peer->slot);
   }
   std::stable_partition(request.direct_receivers.begin(), request.direct_receivers.end(),
@@ -266,7 +267,8 @@ void UplinkPlanner::list_withheld_tracks(TimePoint now, const UplinkRequest& req
     // A client without a relay or any direct session still tries the relay that has failed.
     const bool is_reachable =
         peer.is_subscribed &&
-        ((peer.route == Route::kDirect && !peer.has_direct_path_failed(now)) ||
+        (peer.route == Route::kLocal ||
+         (peer.route == Route::kDirect && !peer.has_direct_path_failed(now)) ||
          (peer.route == Route::kRelay && router_.get_mode() != TransportMode::kDirect &&
           !peer.overlay_check.needs_direct_session()));
     const auto check_source = [&](std::span<const UplinkTrack> layers) {
@@ -312,7 +314,8 @@ double UplinkPlanner::find_receiver_limit(const UplinkRequest& request) const {
 void UplinkPlanner::update_target_bit_rate(const UplinkRequest& request,
                                            const UplinkAllocation& allocation) {
   double rate = find_receiver_limit(request);
-  if (const auto capacity = rate_controller_.get_encoder_capacity()) {
+  if (const auto capacity = rate_controller_.get_encoder_capacity();
+      capacity && !router_.has_only_local_peers()) {
     // In a mixed call the direct copies must not lower the quality that the other members get.
     const bool is_direct = router_.get_mode() == TransportMode::kDirect;
     const size_t copy_count =

@@ -29,7 +29,7 @@ class PublicationTest : public client::CallFixture, public CallMember::Handler {
 
   void send_event(const Event&) override {}
   bool is_backlogged() const override { return false; }
-  void handle_video_output() override {}
+  void handle_media_output(TimePoint, TimePoint) override {}
   void handle_joined() override {}
   void handle_left() override {}
   void handle_state(const std::string&) override {}
