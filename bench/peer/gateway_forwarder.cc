@@ -88,10 +88,11 @@ class GatewayTransport final : public Transport,
 
 class Gateways final : public Forwarder {
  public:
-  explicit Gateways(const TrialOptions& options) : cluster_(options, options.gateway_count) {
+  explicit Gateways(TrialOptions trial_options)
+      : options_(std::move(trial_options)), cluster_(options_, options_.gateway_count) {
     for (const cluster::GatewayNode& node : cluster_.get_config().gateways) {
-      std::vector<int> cpus = options.forwarder_cpus;
-      if (options.gateway_count > 1) cpus = {cpus[processes_.size() % cpus.size()]};
+      std::vector<int> cpus = options_.forwarder_cpus;
+      if (options_.gateway_count > 1) cpus = {cpus[processes_.size() % cpus.size()]};
       processes_.push_back(cluster_.start_node("gateway", node.name, node.admin_address, cpus,
                                                {"--max-connections", "10000"}));
     }
@@ -109,12 +110,14 @@ class Gateways final : public Forwarder {
     const std::vector<cluster::GatewayNode>& nodes = cluster_.get_config().gateways;
     browser::SessionOptions session_options{{nodes[participant_count_++ % nodes.size()].get_url()},
                                             cluster_.create_token(options)};
-    join_time_ = std::max(join_time_ + kJoinInterval, io::read_clock());
+    const int64_t thread_count = nodes.size() > 1 ? 1 : std::ssize(options_.forwarder_cpus);
+    join_time_ = std::max(join_time_ + kJoinInterval / thread_count, io::read_clock());
     return std::make_unique<GatewayTransport>(
         std::move(options), http_client_, std::move(session_options), nodes.size() > 1, join_time_);
   }
 
  private:
+  const TrialOptions options_;
   LocalCluster cluster_;
   std::vector<io::ChildProcess> processes_;
   http::AsyncClient http_client_{{}};
@@ -122,9 +125,38 @@ class Gateways final : public Forwarder {
   TimePoint join_time_;
 };
 
+// A cluster with one gateway for each CPU. They share nothing, and take the calls in turn.
+class GatewayPerCore final : public Forwarder {
+ public:
+  explicit GatewayPerCore(const TrialOptions& options) {
+    for (const int cpu : options.forwarder_cpus) {
+      TrialOptions part = options;
+      part.forwarder_cpus = {cpu};
+      part.scratch_directory /= std::to_string(cpu);
+      std::filesystem::create_directory(part.scratch_directory);
+      clusters_.emplace_back(part);
+    }
+  }
+
+  std::vector<pid_t> list_pids() const override {
+    std::vector<pid_t> pids;
+    for (const Gateways& cluster : clusters_) pids.push_back(cluster.list_pids().front());
+    return pids;
+  }
+
+  std::unique_ptr<Transport> add_participant(TransportOptions options) override {
+    Gateways& cluster = clusters_[options.call_index % clusters_.size()];
+    return cluster.add_participant(std::move(options));
+  }
+
+ private:
+  std::deque<Gateways> clusters_;
+};
+
 }  // namespace
 
 std::unique_ptr<Forwarder> start_gateway(const TrialOptions& options) {
+  if (options.forwarder == "gateway-per-core") return std::make_unique<GatewayPerCore>(options);
   return std::make_unique<Gateways>(options);
 }
 

@@ -15,10 +15,12 @@ class GatewayCommand final : public Command {
     auto* key = app.add_option("--tls-key", key_file_, "The certificate's PEM private key");
     certificate->envname("LISTCAST_TLS_CERTIFICATE")->check(CLI::ExistingFile)->needs(key);
     key->envname("LISTCAST_TLS_KEY")->check(CLI::ExistingFile)->needs(certificate);
+    app.add_option("--threads", options_.thread_count,
+                   "The media threads (default: one for each CPU that the process may use)")
+        ->check(CLI::Range(1, 256));
     app.add_option("--max-connections", options_.max_connection_count,
-                   "The most browsers, active and standby together")
-        ->check(CLI::Range(1, 10000))
-        ->capture_default_str();
+                   "The most browsers, active and standby together (default: 400 per thread)")
+        ->check(CLI::Range(1, 100000));
     app.add_option("--max-tunnels", options_.max_tunnel_count,
                    "The most SDK clients that send through this gateway because UDP is blocked")
         ->check(CLI::Range(0, 10000))

@@ -14,9 +14,10 @@ constexpr size_t kMaxExtraLeaveCount = 256;
 
 }  // namespace
 
-size_t ConnectionTable::count_entries(bool is_leave) const {
-  return std::ranges::count_if(
-      entries_, [&](const auto& entry) { return entry.second.is_leave == is_leave; });
+std::map<ConnectionTable::Key, ConnectionTable::Entry>::iterator ConnectionTable::find_entry(
+    const Connection& connection) {
+  return std::ranges::find(entries_, &connection,
+                           [](const auto& entry) { return entry.second.connection; });
 }
 
 bool ConnectionTable::has_entry(const Key& key, bool is_leave) const {
@@ -38,19 +39,19 @@ void ConnectionTable::check_capacity(const Key& key, bool is_leave) const {
 bool ConnectionTable::try_reserve_entry(const Connection& connection, const Key& key) {
   check_capacity(key, /*is_leave=*/false);
   if (!has_entry(key, /*is_leave=*/false) &&
-      count_entries(/*is_leave=*/false) + reservations_.size() >= max_count_) {
+      count_entries(/*is_leave=*/false) + counts_->reservation_count >= max_count_) {
     return false;
   }
-  reservations_.insert(&connection);
+  counts_->reservation_count += reservations_.insert(&connection).second;
   return true;
 }
 
 void ConnectionTable::admit_connection(TimePoint now, Connection& connection, const Key& key,
                                        const Incarnation& incarnation, bool is_leave) {
   const bool is_reserved = reservations_.contains(&connection);
-  const size_t previous_count = count_entries(is_leave);
+  const auto own_entry = find_entry(connection);
+  const bool had_entry = own_entry != entries_.end() && own_entry->second.is_leave == is_leave;
   remove_connection(connection);
-  const bool had_entry = count_entries(is_leave) < previous_count;
   if (!is_reserved && !had_entry) check_capacity(key, is_leave);
   Entry& entry = entries_[key];
   const bool is_same_incarnation = entry.incarnation.call_id == incarnation.call_id &&
@@ -59,19 +60,26 @@ void ConnectionTable::admit_connection(TimePoint now, Connection& connection, co
     throw SignalingError("replaced", "the same identity has joined again since this record");
   }
   const Entry previous = std::exchange(entry, {&connection, incarnation, is_leave});
-  if (previous.connection != nullptr)
-    previous.connection->handle_replacement(now, is_same_incarnation);
+  ++counts_->entry_counts[is_leave];
+  if (previous.connection == nullptr) return;
+  --counts_->entry_counts[previous.is_leave];
+  previous.connection->handle_replacement(now, is_same_incarnation);
 }
 
 void ConnectionTable::mark_leaving(const Connection& connection) {
   if (count_entries(/*is_leave=*/true) >= get_limit(/*is_leave=*/true)) return;
-  for (auto& [key, entry] : entries_) entry.is_leave |= entry.connection == &connection;
+  const auto entry = find_entry(connection);
+  if (entry == entries_.end()) return;
+  --counts_->entry_counts[std::exchange(entry->second.is_leave, true)];
+  ++counts_->entry_counts[true];
 }
 
 void ConnectionTable::remove_connection(const Connection& connection) {
   cancel_reservation(connection);
-  std::erase_if(entries_,
-                [&](const auto& entry) { return entry.second.connection == &connection; });
+  const auto entry = find_entry(connection);
+  if (entry == entries_.end()) return;
+  --counts_->entry_counts[entry->second.is_leave];
+  entries_.erase(entry);
 }
 
 }  // namespace listcast::gateway

@@ -28,7 +28,8 @@ struct CoreResources {
   const std::shared_ptr<const webrtc::DtlsContext> dtls;
   ConnectionTable connections;
   webrtc::Counters counters;
-  IceServer ice{host, counters};
+  const std::string username_prefix;
+  IceServer ice{host, counters, username_prefix};
   TimerQueue timers;
   Admission admission;
   VideoScheduler video;

@@ -1,12 +1,14 @@
 #pragma once
 
 #include <algorithm>
+#include <mutex>
 
 #include "base/token_bucket.h"
 
 namespace listcast::gateway {
 
-// Spreads the notices of a drain, because each costs another gateway a handshake. Sans-I/O.
+// Spreads the notices of a drain, because each costs another gateway a handshake. Sans-I/O and
+// thread-safe.
 class DrainPacer {
  public:
   // The notices to `connection_count` connections take at most half of `drain_timeout`.
@@ -16,7 +18,10 @@ class DrainPacer {
                      connection_count / to_seconds(std::max(drain_timeout / 2, kBurstDuration)))) {}
 
   // Returns whether another notice may leave. Call it at least once per kBurstDuration.
-  bool try_take_notice(TimePoint now) { return notices_.try_consume(now); }
+  bool try_take_notice(TimePoint now) {
+    const std::lock_guard lock(mutex_);
+    return notices_.try_consume(now);
+  }
 
  private:
   // About a sixth of one other gateway's processor time.
@@ -25,6 +30,7 @@ class DrainPacer {
 
   explicit DrainPacer(double rate) : notices_(rate, rate * to_seconds(kBurstDuration)) {}
 
+  std::mutex mutex_;
   TokenBucket notices_;
 };
 

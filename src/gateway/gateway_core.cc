@@ -10,12 +10,15 @@ constexpr Duration kLoadInterval = 100ms;
 }  // namespace
 
 GatewayCore::GatewayCore(CoreOptions options, Host& host, Random& random)
-    : resources_(new CoreResources{.host = host,
-                                   .random = random,
-                                   .config = std::move(options.config),
-                                   .clock_id = options.clock_id,
-                                   .dtls = std::move(options.dtls),
-                                   .connections = ConnectionTable(options.max_connection_count)}) {
+    : resources_(new CoreResources{
+          .host = host,
+          .random = random,
+          .config = std::move(options.config),
+          .clock_id = options.clock_id,
+          .dtls = std::move(options.dtls),
+          .connections =
+              ConnectionTable(options.max_connection_count, std::move(options.connection_counts)),
+          .username_prefix = std::move(options.username_prefix)}) {
   webrtc::initialize_srtp();
 }
 
@@ -33,6 +36,10 @@ void GatewayCore::open_session(TimePoint open_time, SessionId id,
                                std::unique_ptr<SignalingSession> signaling) {
   BrowserSession& session = create_session(open_time, id, std::move(signaling));
   if (drain_pacer_) session.send_drain_notice(open_time);
+}
+
+void GatewayCore::discard_session(SessionId id) {
+  sessions_.erase(id);
 }
 
 void GatewayCore::handle_single_message(TimePoint now, SessionId id,
@@ -80,7 +87,10 @@ void GatewayCore::start_round(TimePoint now, Duration previous_duration) {
 bool GatewayCore::run_round_step(TimePoint now) {
   if (resources_->timers.run_next_timer(now)) return true;
   if (finished_ids_.empty()) return false;
-  for (const SessionId id : std::exchange(finished_ids_, {})) sessions_.erase(id);
+  for (const SessionId id : std::exchange(finished_ids_, {})) {
+    sessions_.erase(id);
+    resources_->host.handle_finished_session(id);
+  }
   return true;
 }
 
@@ -113,10 +123,10 @@ void GatewayCore::set_config(TimePoint now, std::shared_ptr<const GatewayConfig>
   for (const auto& [id, session] : sessions_) session->apply_config(now);
 }
 
-void GatewayCore::start_drain(TimePoint now) {
+void GatewayCore::start_drain(TimePoint now, std::shared_ptr<DrainPacer> pacer) {
   if (drain_pacer_) return;
-  drain_pacer_.emplace(sessions_.size(),
-                       resources_->config->topology->get_config().relay.drain_timeout);
+  const Duration timeout = resources_->config->topology->get_config().relay.drain_timeout;
+  drain_pacer_ = pacer ? std::move(pacer) : std::make_shared<DrainPacer>(sessions_.size(), timeout);
   send_drain_notices(now);
 }
 
@@ -139,7 +149,7 @@ size_t GatewayCore::count_calls() const {
 GatewayStatus GatewayCore::get_status() const {
   GatewayStatus status{
       .config = resources_->config,
-      .is_draining = drain_pacer_.has_value(),
+      .is_draining = drain_pacer_ != nullptr,
       .resumption_count = resources_->resumption_count,
       .counters = resources_->counters,
       .error_counts = resources_->error_counts,
@@ -154,7 +164,9 @@ GatewayStatus GatewayCore::get_status() const {
 }
 
 CoreSample GatewayCore::take_sample(TimePoint now) {
-  CoreSample sample{.max_delay = std::exchange(resources_->max_read_delay, {}),
+  CoreSample sample{.packet_count = resources_->counters.received_packet_count +
+                                    resources_->counters.sent_packet_count,
+                    .max_delay = std::exchange(resources_->max_read_delay, {}),
                     .limits_video = resources_->video.is_shedding()};
   for (const auto& [id, session] : sessions_) {
     if (session->is_member()) sample.browsers.push_back(session->take_sample(now));

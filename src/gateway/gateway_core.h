@@ -1,5 +1,6 @@
 #pragma once
 
+#include "gateway/connection_table.h"
 #include "gateway/drain_pacer.h"
 #include "gateway/gateway_status.h"
 #include "gateway/gateway_telemetry.h"
@@ -18,12 +19,18 @@ struct CoreOptions {
   size_t max_connection_count = 400;
   // See membership::JoinParameters.
   uint64_t clock_id = 0;
+  // Of its ICE usernames.
+  std::string username_prefix;
+  // The cores of one gateway share these two.
+  std::shared_ptr<ConnectionCounts> connection_counts = std::make_shared<ConnectionCounts>();
   std::shared_ptr<const webrtc::DtlsContext> dtls = std::make_shared<webrtc::DtlsContext>();
 };
 
 // What a core has measured since the previous sample.
 struct CoreSample {
   std::vector<BrowserSample> browsers;
+  // From and to browsers, in total.
+  uint64_t packet_count = 0;
   // The longest time that a datagram waited in a socket.
   Duration max_delay{};
   bool limits_video = false;
@@ -48,6 +55,8 @@ class GatewayCore {
   // Both ignore a session that has finished.
   void handle_message(TimePoint now, SessionId id, std::string_view message);
   void handle_close(TimePoint now, SessionId id);
+  // Ends a session that has had no message, and leaves its WebSocket open.
+  void discard_session(SessionId id);
   // Opens a session for `message` and closes it, also during a drain.
   void handle_single_message(TimePoint now, SessionId id,
                              std::unique_ptr<SignalingSession> signaling, std::string_view message);
@@ -64,8 +73,9 @@ class GatewayCore {
   TimePoint get_next_deadline() const;
 
   void set_config(TimePoint now, std::shared_ptr<const GatewayConfig> config);
-  // Asks the browsers to move, a few at a time, and refuses new connections.
-  void start_drain(TimePoint now);
+  // Asks the browsers to move, a few at a time, and refuses new connections. The cores of one
+  // gateway share `pacer`, and a single one needs none.
+  void start_drain(TimePoint now, std::shared_ptr<DrainPacer> pacer = nullptr);
 
   // Includes the closed sessions that still have a leave to save.
   size_t count_sessions() const { return sessions_.size(); }
@@ -82,7 +92,7 @@ class GatewayCore {
   const std::unique_ptr<CoreResources> resources_;
   std::map<SessionId, std::unique_ptr<BrowserSession>> sessions_;
   std::vector<SessionId> finished_ids_;
-  std::optional<DrainPacer> drain_pacer_;
+  std::shared_ptr<DrainPacer> drain_pacer_;
   LoadMeter load_meter_;
   uint64_t round_count_ = 0;
   TimePoint load_time_;

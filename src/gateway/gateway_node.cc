@@ -2,22 +2,23 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cmath>
 #include <csignal>
 #include <nlohmann/json.hpp>
-#include <thread>
+#include <numeric>
 
 #include "admin/admin_server.h"
 #include "cluster/key_roles.h"
 #include "cluster/reload.h"
 #include "gateway/gateway_status.h"
-#include "gateway/json_signaling.h"
 #include "gateway/leave_api.h"
-#include "gateway/media_thread.h"
 #include "gateway/public_api.h"
 #include "gateway/sdk_service.h"
+#include "gateway/signaling_dispatcher.h"
 #include "gateway/telemetry_api.h"
 #include "io/clock.h"
 #include "io/clock_id.h"
+#include "io/cpu_affinity.h"
 #include "io/process_resources.h"
 #include "io/signal_reader.h"
 #include "node/interface_monitor.h"
@@ -27,32 +28,38 @@ namespace {
 
 // Spans a poll of the monitors, which would otherwise take the exit for a crash.
 constexpr Duration kMinDrainDuration = 2s;
-constexpr Duration kStatusInterval = 100ms;
+constexpr Duration kDrainPollInterval = 50ms;
 
-// The media thread, the two HTTP servers and the signals of one gateway process.
+size_t choose_thread_count(const GatewayOptions& options) {
+  return options.thread_count.value_or(std::min(
+      static_cast<size_t>(std::ceil(io::count_usable_processors())), MediaThreadPool::kMaxSize));
+}
+
+// The media threads, the two HTTP servers, the telemetry and the signals of one gateway process.
 class GatewayNode {
  public:
-  explicit GatewayNode(const GatewayOptions& options)
+  GatewayNode(const GatewayOptions& options, size_t thread_count)
       : options_(options),
         config_(load_gateway_config(options.node, options.issues_tokens)),
-        thread_({config_, options.max_connection_count, io::read_clock_id()}),
+        max_connection_count_(
+            options.max_connection_count.value_or(kDefaultConnectionCountPerThread * thread_count)),
+        threads_({config_, max_connection_count_, io::read_clock_id()}, thread_count),
         interface_monitor_(get_node().media_address.get_listen_address()),
         sdk_service_(config_->topology->get_config(), options.max_tunnel_count),
         public_server_(make_public_options()),
         admin_server_(make_admin_options()) {
-    update_status();
     sample_telemetry();
     loop_.add_reader(signals_.get_descriptor(), [this] { handle_signal(); });
     public_server_.add_websocket_route({.pattern = "/v1/signal"},
                                        [this](const http::HttpRequest&, const auto& websocket) {
-                                         return accept_websocket(websocket);
+                                         return dispatcher_.accept_json_websocket(websocket);
                                        });
     sdk_service_.add_routes(public_server_);
     add_leave_route(
-        public_server_, [this] { return get_status().config; },
-        std::bind_front(&GatewayNode::accept_leave, this));
+        public_server_, [this] { return get_config(); },
+        std::bind_front(&SignalingDispatcher::accept_leave, &dispatcher_));
     add_public_routes(
-        public_server_, [this] { return get_status().config; }, options.issues_tokens);
+        public_server_, [this] { return get_config(); }, options.issues_tokens);
     admin_server_.add_route(http::Method::kGet, "/v1/status", [this](const http::HttpRequest&) {
       return http::make_json_response(describe_status(get_status()));
     });
@@ -68,13 +75,10 @@ class GatewayNode {
   }
 
   void run() {
-    for (TimePoint now;
-         now < stop_time_ && (stop_time_ == kNever || now < earliest_stop_time_ ||
-                              core_.count_sessions() > 0 || sdk_service_.has_clients());
-         now = io::read_clock()) {
-      if (now >= status_time_) update_status();
+    for (TimePoint now; !should_stop(now); now = io::read_clock()) {
       if (now >= sample_time_) sample_telemetry();
-      thread_.run_round(std::min(status_time_, sample_time_));
+      loop_.run_once(
+          std::min(sample_time_, stop_time_ == kNever ? kNever : now + kDrainPollInterval));
     }
     spdlog::info("gateway {} stops", get_node().name);
   }
@@ -97,9 +101,8 @@ class GatewayNode {
     return {.host = address.get_host(),
             .port = address.port,
             .tls = options_.tls,
-            .run_handshake_step =
-                std::bind_front(&HandshakeWorker::post_tls_step, &thread_.get_worker()),
-            .max_websocket_count = 2 * options_.max_connection_count + 16 +
+            .run_handshake_step = std::bind_front(&MediaThreadPool::post_tls_step, &threads_),
+            .max_websocket_count = 2 * max_connection_count_ + 16 +
                                    SdkService::get_max_websocket_count(options_.max_tunnel_count)};
   }
 
@@ -119,95 +122,78 @@ class GatewayNode {
                 }};
   }
 
-  // Runs on the HTTP server's thread, like the callbacks that it returns.
-  http::WebSocketCallbacks accept_websocket(const std::shared_ptr<http::WebSocket>& websocket) {
-    const uint64_t id = ++last_session_id_;
-    loop_.post([=, this, now = io::read_clock()] {
-      core_.open_session(now, id, std::make_unique<JsonSignaling>(websocket));
-    });
-    return {[=, this](std::string_view message) {
-              loop_.post([=, this, text = std::string(message)] {
-                core_.handle_message(io::read_clock(), id, text);
-              });
-            },
-            [=, this] { loop_.post([=, this] { core_.handle_close(io::read_clock(), id); }); },
-            [socket = std::weak_ptr(websocket)] {
-              const ErrorEvent error{"invalid_message",
-                                     fmt::format("a message exceeds the limit of {} bytes",
-                                                 http::kMaxWebSocketMessageBytes),
-                                     "", true};
-              if (const auto peer = socket.lock()) peer->send_text(format_event(error));
-            }};
-  }
-
-  // Runs on the HTTP server's thread.
-  void accept_leave(const std::shared_ptr<http::WebSocket>& websocket, std::string message) {
-    loop_.post([this, websocket, id = ++last_session_id_, text = std::move(message)] {
-      core_.handle_single_message(io::read_clock(), id, std::make_unique<JsonSignaling>(websocket),
-                                  text);
-    });
-  }
-
-  void update_status() {
-    status_time_ = io::read_clock() + kStatusInterval;
-    GatewayStatus status = thread_.read_status();
-    const std::lock_guard lock(status_mutex_);
-    status.is_draining = status_.is_draining;
-    status_ = std::move(status);
-  }
-
-  // Netlink requests wait while the kernel reconfigures any interface, so another thread sends
+  // Netlink requests wait while the kernel reconfigures any interface, so no media thread sends
   // them.
   void sample_telemetry() {
     const TimePoint now = io::read_clock();
-    sample_time_ = kNever;
-    CoreSample sample = core_.take_sample(now);
+    sample_time_ = now + telemetry::kSampleInterval;
+    GatewaySample total;
+    std::vector<BrowserSample> browsers;
     std::vector<SocketAddress> addresses;
-    for (const BrowserSample& browser : sample.browsers) addresses.push_back(browser.address);
-    interface_loop_.post([this, now, sample = std::move(sample), addresses = std::move(addresses),
-                          batch_count = thread_.get_socket().take_unconfirmed_batch_count(now)] {
-      const node::InterfaceSample interfaces =
-          interface_monitor_.take_sample(now, addresses, batch_count);
-      loop_.post([this, now, sample, interfaces] { add_telemetry_round(now, sample, interfaces); });
+    uint64_t unconfirmed_batch_count = 0;
+    for (const ThreadSample& sample : threads_.visit_threads(
+             [](MediaThread& thread) { return thread.take_sample(io::read_clock()); })) {
+      total.packet_count += sample.gateway.packet_count;
+      total.overflow_count += sample.gateway.overflow_count;
+      total.send_failure_count += sample.gateway.send_failure_count;
+      total.max_delay = std::max(total.max_delay, sample.gateway.max_delay);
+      total.limits_video |= sample.gateway.limits_video;
+      unconfirmed_batch_count += sample.unconfirmed_batch_count;
+      for (const BrowserSample& browser : sample.browsers)
+        addresses.push_back(browsers.emplace_back(browser).address);
+    }
+    const node::InterfaceSample interfaces =
+        interface_monitor_.take_sample(now, addresses, unconfirmed_batch_count);
+    total.interface_receive_drop_count = interfaces.receive_drop_count;
+    total.interface_send_drop_count = interfaces.send_drop_count;
+    telemetry_.add_round(now, total, browsers);
+
+    const std::pair batch_sizes(interfaces.confirmed_batch_size, interfaces.reported_batch_size);
+    if (std::exchange(batch_sizes_, batch_sizes) == batch_sizes) return;
+    threads_.visit_threads([&](MediaThread& thread) {
+      thread.get_socket().set_transmit_confirmation(interfaces.confirmed_batch_size);
+      thread.get_socket().set_queue_drop_reporting(interfaces.reported_batch_size);
     });
   }
 
-  void add_telemetry_round(TimePoint now, const CoreSample& sample,
-                           const node::InterfaceSample& interfaces) {
-    sample_time_ = now + telemetry::kSampleInterval;
-    io::UdpSocket& socket = thread_.get_socket();
-    socket.set_transmit_confirmation(interfaces.confirmed_batch_size);
-    socket.set_queue_drop_reporting(interfaces.reported_batch_size);
-    const webrtc::Counters counters = core_.get_status().counters;
-    telemetry_.add_round(
-        now,
-        {.packet_count = counters.received_packet_count + counters.sent_packet_count,
-         .overflow_count = socket.read_drop_counts().overflow_count,
-         .send_failure_count = socket.get_statistics().send_overflow_count,
-         .interface_receive_drop_count = interfaces.receive_drop_count,
-         .interface_send_drop_count = interfaces.send_drop_count,
-         .max_delay = sample.max_delay,
-         .limits_video = sample.limits_video},
-        sample.browsers);
+  // These three are thread-safe.
+  std::shared_ptr<const GatewayConfig> get_config() {
+    const std::lock_guard lock(config_mutex_);
+    return config_;
   }
 
-  // Thread-safe, like request_drain.
-  GatewayStatus get_status() {
-    const std::lock_guard lock(status_mutex_);
-    return status_;
+  GatewayStatus get_status() const {
+    GatewayStatus status = threads_.get_status();
+    status.is_draining = is_draining_;
+    return status;
   }
 
   void request_drain() {
-    const std::lock_guard lock(status_mutex_);
-    if (std::exchange(status_.is_draining, true)) return;
+    if (is_draining_.exchange(true)) return;
     sdk_service_.start_drain();
-    loop_.post([this] {
-      spdlog::info("gateway {} drains", get_node().name);
-      const Duration timeout = config_->topology->get_config().relay.drain_timeout;
-      stop_time_ = io::read_clock() + timeout;
-      if (core_.count_sessions() > 0) earliest_stop_time_ = io::read_clock() + kMinDrainDuration;
-      core_.start_drain(io::read_clock());
-    });
+    loop_.post([this] { start_drain(); });
+  }
+
+  void start_drain() {
+    spdlog::info("gateway {} drains", get_node().name);
+    const Duration timeout = config_->topology->get_config().relay.drain_timeout;
+    stop_time_ = std::min(stop_time_, io::read_clock() + timeout);
+    const size_t session_count = count_sessions();
+    if (session_count > 0) earliest_stop_time_ = io::read_clock() + kMinDrainDuration;
+    const auto pacer = std::make_shared<DrainPacer>(session_count, timeout);
+    threads_.visit_threads(
+        [&](MediaThread& thread) { thread.get_core().start_drain(io::read_clock(), pacer); });
+  }
+
+  size_t count_sessions() const {
+    const std::vector<size_t> counts = threads_.visit_threads(
+        [](MediaThread& thread) { return thread.get_core().count_sessions(); });
+    return std::reduce(counts.begin(), counts.end());
+  }
+
+  bool should_stop(TimePoint now) {
+    return now >= stop_time_ || (stop_time_ != kNever && now >= earliest_stop_time_ &&
+                                 count_sessions() == 0 && !sdk_service_.has_clients());
   }
 
   void handle_signal() {
@@ -234,34 +220,33 @@ class GatewayNode {
       public_server_.reload_certificate();
       admin_server_.set_tokens(config->keys.gateway);
       sdk_service_.set_config(config->topology->get_config());
+      threads_.visit_threads([&](MediaThread& thread) {
+        thread.get_core().set_config(io::read_clock(), config);
+        thread.update_status();
+      });
+      const std::lock_guard lock(config_mutex_);
       config_ = std::move(config);
-      core_.set_config(io::read_clock(), config_);
-      update_status();
     });
   }
 
   const GatewayOptions options_;
   io::SignalReader signals_{SIGHUP, SIGINT, SIGTERM};
+  io::EventLoop loop_;
+  // Only the main thread changes `config_`, and the others read it under the mutex.
+  std::mutex config_mutex_;
   std::shared_ptr<const GatewayConfig> config_;
-  MediaThread thread_;
-  io::EventLoop& loop_ = thread_.get_loop();
-  GatewayCore& core_ = thread_.get_core();
+  const size_t max_connection_count_;
+  MediaThreadPool threads_;
+  SignalingDispatcher dispatcher_{threads_, [this] { return get_config(); }};
+  std::atomic<bool> is_draining_ = false;
   // kNever until a drain starts.
   TimePoint stop_time_ = kNever;
   TimePoint earliest_stop_time_;
   GatewayTelemetry telemetry_;
-  // Only `interface_thread_` uses it.
   node::InterfaceMonitor interface_monitor_;
-  io::EventLoop interface_loop_;
-  std::jthread interface_thread_{[this](const std::stop_token& stop) {
-    const std::stop_callback wake_loop(stop, [this] { interface_loop_.post([] {}); });
-    while (!stop.stop_requested()) interface_loop_.run_once(kNever);
-  }};
+  // InterfaceSample::confirmed_batch_size and reported_batch_size, as the sockets have them.
+  std::pair<size_t, size_t> batch_sizes_;
   TimePoint sample_time_;
-  TimePoint status_time_;
-  std::mutex status_mutex_;
-  GatewayStatus status_;
-  uint64_t last_session_id_ = 0;
   SdkService sdk_service_;
   http::Server public_server_;
   admin::AdminServer admin_server_;
@@ -271,7 +256,7 @@ class GatewayNode {
 
 void run_gateway(const GatewayOptions& options) {
   io::raise_descriptor_limit();
-  GatewayNode(options).run();
+  GatewayNode(options, choose_thread_count(options)).run();
 }
 
 }  // namespace listcast::gateway

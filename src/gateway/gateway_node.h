@@ -7,11 +7,15 @@
 
 namespace listcast::gateway {
 
+inline constexpr size_t kDefaultConnectionCountPerThread = 400;
+
 struct GatewayOptions {
   node::NodeOptions node;
   std::optional<http::TlsOptions> tls;
-  // Of active and standby connections together.
-  size_t max_connection_count = 400;
+  // Of the media threads. The default is the number of CPUs that the process may use.
+  std::optional<size_t> thread_count;
+  // Of active and standby connections together. The default depends on the threads.
+  std::optional<size_t> max_connection_count;
   // Of the SDK clients whose UDP is blocked.
   size_t max_tunnel_count = 200;
   // Gives a token to anybody who asks, which is allowed only on loopback.

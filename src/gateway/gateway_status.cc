@@ -9,11 +9,31 @@
 
 namespace listcast::gateway {
 
+GatewayStatus combine_statuses(std::span<const GatewayStatus> statuses) {
+  GatewayStatus total = statuses.front();
+  for (const GatewayStatus& status : statuses.subspan(1)) {
+    total.member_count += status.member_count;
+    total.standby_count += status.standby_count;
+    total.resumption_count += status.resumption_count;
+    total.socket_overflow_count += status.socket_overflow_count;
+    total.transferred_datagram_count += status.transferred_datagram_count;
+    total.counters += status.counters;
+    for (const auto& [code, count] : status.error_counts) total.error_counts[code] += count;
+    total.load.utilization += status.load.utilization;
+    if (!total.overload) total.overload = status.overload;
+    total.admits_joins |= status.admits_joins;
+    total.update_time = std::min(total.update_time, status.update_time);
+  }
+  total.thread_count = statuses.size();
+  total.load = {total.load.utilization * (1.0 / total.thread_count)};
+  return total;
+}
+
 std::optional<std::string> find_problem(const GatewayStatus& status) {
   constexpr Duration kMaxStatusAge = 2s;
   if (status.is_draining) return "draining";
   if (const Duration age = io::read_clock() - status.update_time; age > kMaxStatusAge)
-    return fmt::format("stalled: the media thread has not run for {:.1f} s", to_seconds(age));
+    return fmt::format("stalled: a media thread has not run for {:.1f} s", to_seconds(age));
   return status.overload ? std::optional("overloaded: " + *status.overload) : std::nullopt;
 }
 
@@ -42,8 +62,12 @@ void write_metrics(const GatewayStatus& status, admin::MetricsWriter& writer) {
   writer.add_gauge("listcast_gateway_full", "1 while the load admits no join.",
                    !status.admits_joins);
   writer.add_gauge("listcast_gateway_utilization_ratio",
-                   "The media thread's used share of its processor time.",
+                   "The media threads' used share of their processor time.",
                    status.load.utilization.total);
+  writer.add_gauge("listcast_gateway_threads", "Media threads.", status.thread_count);
+  writer.add_counter("listcast_gateway_transferred_packets_total",
+                     "Datagrams that one media thread has passed to another.",
+                     status.transferred_datagram_count);
   writer.add_gauge("listcast_gateway_members", "Browsers that are in a call.", status.member_count);
   writer.add_gauge("listcast_gateway_standbys", "Standby connections.", status.standby_count);
   writer.add_counter("listcast_gateway_resumptions_total", "Memberships taken over.",

@@ -18,6 +18,9 @@ struct GatewayStatus {
   size_t standby_count = 0;
   uint64_t resumption_count = 0;
   uint64_t socket_overflow_count = 0;
+  // From the thread that has received them to that of their session.
+  uint64_t transferred_datagram_count = 0;
+  size_t thread_count = 1;
   webrtc::Counters counters;
   std::map<std::string_view, uint64_t> error_counts;
   Load load;
@@ -28,6 +31,9 @@ struct GatewayStatus {
   TimePoint update_time;
 };
 
+// Returns the status of a gateway whose threads have `statuses`, of which there is at least one. It
+// has their mean utilization, is overloaded if any is, and admits joins if any does.
+GatewayStatus combine_statuses(std::span<const GatewayStatus> statuses);
 // Returns why new browsers should use another gateway.
 std::optional<std::string> find_problem(const GatewayStatus& status);
 nlohmann::json describe_status(const GatewayStatus& status);

@@ -49,11 +49,17 @@ class Host {
   virtual bool add_route(const IceRoute& /*route*/) { return true; }
   // Also closes the connection of a TCP route.
   virtual void remove_route(const IceRoute& /*route*/) {}
+  // `datagram` belongs to no session of this core. Returns true if another core will get it.
+  virtual bool transfer_datagram(TimePoint /*arrival_time*/, const IceRoute& /*route*/,
+                                 ByteView /*datagram*/) {
+    return false;
+  }
 
   virtual std::unique_ptr<JobQueue> create_job_queue() = 0;
   // Returns how many waiting jobs have `request_class` or a more urgent one.
   virtual size_t count_waiting_jobs(RequestClass /*request_class*/) const { return 0; }
 
+  virtual void handle_finished_session(uint64_t /*session_id*/) {}
   // Without them, the core measures no load.
   virtual ThreadTimes read_thread_times() const { return {}; }
 };

@@ -9,8 +9,8 @@ namespace {
 
 constexpr size_t kMaxRouteCount = 16;
 
-std::string draw_credential(Random& random) {
-  return fmt::format("{:016x}{:016x}", random(), random());
+std::string draw_credential(Random& random, const std::string& prefix = "") {
+  return fmt::format("{:016x}{:016x}", random(), random()).replace(0, prefix.size(), prefix);
 }
 
 }  // namespace
@@ -18,7 +18,7 @@ std::string draw_credential(Random& random) {
 IceServer::Session::Session(TimePoint now, IceServer& server, Random& random, Handler& handler)
     : server_(server),
       handler_(handler),
-      username_fragment_(draw_credential(random)),
+      username_fragment_(draw_credential(random, server.username_prefix_)),
       password_(draw_credential(random)),
       receive_time_(now) {
   server_.sessions_by_username_[username_fragment_] = this;
@@ -56,12 +56,13 @@ bool IceServer::handle_datagram(TimePoint now, TimePoint arrival_time, const Ice
                                 ByteView datagram) {
   if (datagram.empty() || webrtc::is_stun(datagram)) {
     const bool is_valid = handle_stun(arrival_time, route, datagram);
-    counters_.invalid_stun_count += !is_valid;
+    if (!is_valid && !host_.transfer_datagram(arrival_time, route, datagram))
+      ++counters_.invalid_stun_count;
     return is_valid || sessions_by_route_.contains(route);
   }
   const auto entry = sessions_by_route_.find(route);
   if (entry == sessions_by_route_.end()) {
-    ++counters_.unknown_source_count;
+    if (!host_.transfer_datagram(arrival_time, route, datagram)) ++counters_.unknown_source_count;
     return false;
   }
   Session& session = *entry->second;

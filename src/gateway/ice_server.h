@@ -53,7 +53,9 @@ class IceServer {
     bool has_authentic_datagram_ = false;
   };
 
-  IceServer(Host& host, webrtc::Counters& counters) : host_(host), counters_(counters) {}
+  // The username fragments of all sessions start with `username_prefix`.
+  IceServer(Host& host, webrtc::Counters& counters, std::string username_prefix)
+      : host_(host), counters_(counters), username_prefix_(std::move(username_prefix)) {}
 
   // Returns whether the datagram belongs to a session.
   bool handle_datagram(TimePoint now, TimePoint arrival_time, const IceRoute& route,
@@ -64,6 +66,7 @@ class IceServer {
 
   Host& host_;
   webrtc::Counters& counters_;
+  const std::string username_prefix_;
   std::map<std::string, Session*, std::less<>> sessions_by_username_;
   absl::flat_hash_map<IceRoute, Session*> sessions_by_route_;
 };

@@ -30,9 +30,17 @@ bool consume_frames(Bytes& input, const std::function<bool(ByteView)>& handle_fr
   return true;
 }
 
+bool IceTcpConnection::read_input() {
+  std::array<uint8_t, 32 * 1024> buffer;
+  const ssize_t size = ::recv(socket.get(), buffer.data(), buffer.size(), 0);
+  if (size <= 0) return size < 0 && errno == EAGAIN;
+  input.insert(input.end(), buffer.begin(), buffer.begin() + size);
+  return true;
+}
+
 IceTcpListener::IceTcpListener(io::EventLoop& loop, const SocketAddress& address,
-                               DatagramHandler handle_datagram)
-    : loop_(loop), handle_datagram_(std::move(handle_datagram)) {
+                               ConnectionHandler handle_connection)
+    : loop_(loop), handle_connection_(std::move(handle_connection)) {
   const std::string operation = "listen on TCP " + address.to_string();
   const int family = address.is_ipv4() ? AF_INET : AF_INET6;
   listener_ = io::FileDescriptor(io::check_system_call(
@@ -49,11 +57,62 @@ IceTcpListener::IceTcpListener(io::EventLoop& loop, const SocketAddress& address
 
 IceTcpListener::~IceTcpListener() {
   loop_.remove_reader(listener_.get());
+  while (!connections_.empty()) take_connection(connections_.begin());
+}
+
+void IceTcpListener::accept_connection() {
+  if (connections_.size() >= kMaxPendingCount) take_connection(connections_.begin());
+  sockaddr_storage native{};
+  socklen_t length = sizeof(native);
+  io::FileDescriptor socket(::accept4(listener_.get(), reinterpret_cast<sockaddr*>(&native),
+                                      &length, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (socket.get() < 0) return;
+  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentKernelBytes);
+  const auto entry =
+      connections_.insert(connections_.end(), {io::from_native_address(native), std::move(socket)});
+  loop_.add_reader(entry->socket.get(), [this, entry] { read_first_frame(entry); });
+}
+
+void IceTcpListener::read_first_frame(Connections::iterator entry) {
+  if (!entry->read_input()) return static_cast<void>(take_connection(entry));
+  Bytes first_frame;
+  const bool is_incomplete = consume_frames(entry->input, [&](ByteView frame) {
+    first_frame.assign(frame.begin(), frame.end());
+    return false;
+  });
+  if (!is_incomplete) handle_connection_(first_frame, take_connection(entry));
+}
+
+IceTcpConnection IceTcpListener::take_connection(Connections::iterator entry) {
+  IceTcpConnection connection = std::move(*entry);
+  connections_.erase(entry);
+  loop_.remove_reader(connection.socket.get());
+  return connection;
+}
+
+IceTcpConnections::~IceTcpConnections() {
   while (!connections_.empty()) close_connection(connections_.begin()->first);
 }
 
-void IceTcpListener::send_datagram_batch(const SocketAddress& destination, ByteView batch,
-                                         size_t datagram_size) {
+void IceTcpConnections::add_connection(IceTcpConnection connection) {
+  close_connection(connection.source);
+  IceTcpConnection& entry = connections_[connection.source];
+  entry = std::move(connection);
+  loop_.add_reader(entry.socket.get(), [this, &entry] {
+    entry.read_input() ? handle_frames(entry) : close_connection(entry.source);
+  });
+  handle_frames(entry);
+}
+
+void IceTcpConnections::handle_frames(IceTcpConnection& connection) {
+  if (!consume_frames(connection.input,
+                      std::bind_front(std::cref(handle_datagram_), connection.source)))
+    close_connection(connection.source);
+}
+
+void IceTcpConnections::send_datagram_batch(const SocketAddress& destination, ByteView batch,
+                                            size_t datagram_size) {
   const auto entry = connections_.find(destination);
   if (entry == connections_.end()) return;
   Bytes& output = entry->second.output;
@@ -69,42 +128,9 @@ void IceTcpListener::send_datagram_batch(const SocketAddress& destination, ByteV
   if (size > 0) output.erase(output.begin(), output.begin() + size);
 }
 
-void IceTcpListener::close_connection(SocketAddress address) {
-  std::erase(unverified_addresses_, address);
+void IceTcpConnections::close_connection(SocketAddress address) {
   if (const auto entry = connections_.extract(address))
     loop_.remove_reader(entry.mapped().socket.get());
-}
-
-void IceTcpListener::accept_connection() {
-  if (unverified_addresses_.size() >= kMaxUnverifiedCount)
-    close_connection(unverified_addresses_.front());
-  sockaddr_storage native{};
-  socklen_t length = sizeof(native);
-  io::FileDescriptor socket(::accept4(listener_.get(), reinterpret_cast<sockaddr*>(&native),
-                                      &length, SOCK_NONBLOCK | SOCK_CLOEXEC));
-  if (socket.get() < 0) return;
-  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentKernelBytes);
-  const SocketAddress source = io::from_native_address(native);
-  close_connection(source);
-  loop_.add_reader(socket.get(), [this, source] { read_frames(source); });
-  connections_[source].socket = std::move(socket);
-  unverified_addresses_.push_back(source);
-}
-
-void IceTcpListener::read_frames(const SocketAddress& source) {
-  auto& [socket, input, output] = connections_.at(source);
-  std::array<uint8_t, 32 * 1024> buffer;
-  const ssize_t size = ::recv(socket.get(), buffer.data(), buffer.size(), 0);
-  if (size < 0 && errno == EAGAIN) return;
-  if (size <= 0) return close_connection(source);
-  input.insert(input.end(), buffer.begin(), buffer.begin() + size);
-  const bool is_valid = consume_frames(input, [&](ByteView datagram) {
-    if (!handle_datagram_(source, datagram)) return false;
-    std::erase(unverified_addresses_, source);
-    return true;
-  });
-  if (!is_valid) close_connection(source);
 }
 
 }  // namespace listcast::gateway

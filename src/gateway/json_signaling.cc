@@ -4,8 +4,9 @@
 
 #include <nlohmann/json.hpp>
 
-#include "gateway/gateway_config.h"
+#include "client/client_core.h"
 #include "gateway/json_requests.h"
+#include "gateway/resumption_record.h"
 #include "telemetry/published_verdict.h"
 
 namespace listcast::gateway {
@@ -171,7 +172,34 @@ std::string format_content(const HeartbeatEvent& event) {
   return fmt::format(R"({{"silence_ms":{},"type":"heartbeat"}})", event.silence / 1ms);
 }
 
+// Returns the token of a first request, or an empty one. Throws std::invalid_argument.
+std::string find_token(const GatewayConfig& config, const Request& request) {
+  if (const auto* join = std::get_if<JoinRequest>(&request)) return join->token;
+  if (const auto* cancellation = std::get_if<CancelJoinRequest>(&request))
+    return cancellation->join.token;
+  std::string text;
+  if (const auto* standby = std::get_if<StandbyRequest>(&request)) text = standby->record;
+  if (const auto* resumption = std::get_if<ResumeRequest>(&request)) text = resumption->record;
+  if (const auto* leave = std::get_if<LeaveRequest>(&request))
+    text = leave->resumption.value_or(ResumeRequest{}).record;
+  const std::optional<ResumptionRecord> record =
+      open_record(config.keys.gateway, WallTime::min(), text);
+  return record ? client::read_resumption_token(record->state) : "";
+}
+
 }  // namespace
+
+std::optional<std::string> find_call_name(const GatewayConfig& config, std::string_view message) {
+  try {
+    std::string type;
+    const auth::TokenResult token =
+        auth::parse_token(find_token(config, parse_unauthorized_request(message, type)));
+    return token.claims ? std::optional(token.claims->call) : std::nullopt;
+  } catch (const std::exception&) {
+    // The session reports the cause.
+    return std::nullopt;
+  }
+}
 
 std::string format_event(const Event& event) {
   return std::visit([](const auto& content) { return format_content(content); }, event);

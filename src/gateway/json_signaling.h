@@ -1,11 +1,16 @@
 #pragma once
 
+#include "gateway/gateway_config.h"
 #include "gateway/signaling_session.h"
 
 namespace listcast::gateway {
 
 // Returns `event` as a message of Listcast's own protocol.
 std::string format_event(const Event& event);
+
+// Returns the unverified name of the call that a connection's first message concerns, or nothing if
+// the message is invalid.
+std::optional<std::string> find_call_name(const GatewayConfig& config, std::string_view message);
 
 // Listcast's own protocol (docs/gateway.md).
 class JsonSignaling final : public SignalingSession {

@@ -1,7 +1,9 @@
 #include "gateway/media_thread.h"
 
+#include "gateway/media_thread_pool.h"
 #include "gateway/video_scheduler.h"
 #include "io/clock.h"
+#include "webrtc/stun.h"
 
 namespace listcast::gateway {
 namespace {
@@ -9,6 +11,9 @@ namespace {
 // Datagrams gather between rounds, so that a frame is read and sent on as one batch, and their
 // senders wake no thread (journal/gateway-cost.md). Half of the burst of a browser's pacer.
 constexpr Duration kMinRoundInterval = 1ms;
+constexpr Duration kStatusInterval = 100ms;
+// As much as a socket's receive buffer.
+constexpr size_t kMaxWaitingTransferSize = io::UdpSocketOptions{}.buffer_size;
 
 }  // namespace
 
@@ -45,58 +50,155 @@ class MediaThread::SystemPort final : public ClusterPort {
   uint32_t overflow_count_ = 0;
 };
 
-MediaThread::MediaThread(const CoreOptions& options)
-    : worker_(std::bind_front(&io::EventLoop::post, &loop_)),
+MediaThread::MediaThread(MediaThreadPool& pool, size_t index, const CoreOptions& options,
+                         io::PortSharing sharing)
+    : pool_(pool),
+      index_(index),
+      worker_(std::bind_front(&io::EventLoop::post, &loop_)),
       socket_(options.config->node.media_address.get_listen_address(),
               {.records_arrival_time = true,
-               .advertised_address = options.config->node.media_address.advertised}),
-      tcp_listener_(
-          loop_, options.config->node.media_address.get_listen_address(),
+               .advertised_address = options.config->node.media_address.advertised,
+               .sharing = sharing}),
+      tcp_connections_(
+          loop_,
           [this](const SocketAddress& source, ByteView datagram) {
-            return core_.handle_browser_datagram(io::read_clock(), {source, true}, datagram);
+            return core_->handle_browser_datagram(io::read_clock(), {source, true}, datagram);
           }),
-      core_(options, *this, random_) {
+      routes_(pool.get_routes()),
+      core_(std::make_unique<GatewayCore>(options, static_cast<Host&>(*this), random_)) {
   loop_.add_reader(socket_.get_descriptor(), [this] { read_socket(); });
+  update_status();
 }
 
-void MediaThread::run_round(TimePoint deadline) {
+MediaThread::~MediaThread() {
+  stop();
+  loop_.remove_reader(socket_.get_descriptor());
+}
+
+void MediaThread::start() {
+  thread_ = std::jthread([this](const std::stop_token& stop) {
+    pthread_setname_np(pthread_self(), "media");
+    const std::stop_callback wake_loop(stop, [this] { loop_.post([] {}); });
+    while (!stop.stop_requested()) run_round();
+    core_.reset();
+  });
+}
+
+void MediaThread::stop() {
+  thread_ = {};
+}
+
+void MediaThread::post_task(std::function<void(GatewayCore&)> task) {
+  loop_.post([this, task = std::move(task)] { task(*core_); });
+}
+
+void MediaThread::post_connection(IceTcpConnection connection) {
+  loop_.post([this, shared = std::make_shared<IceTcpConnection>(std::move(connection))] {
+    tcp_connections_.add_connection(std::move(*shared));
+  });
+}
+
+void MediaThread::run_round() {
   const TimePoint sleep_time = io::read_clock();
   std::this_thread::sleep_for(round_time_ + kMinRoundInterval - sleep_time);
   round_time_ = io::read_clock();
   sleep_duration_ += round_time_ - sleep_time;
-  loop_.run_once(std::min(deadline, core_.get_next_deadline()));
+  loop_.run_once(std::min(status_time_, core_->get_next_deadline()));
 
   const TimePoint now = io::read_clock();
   const TimePoint busy_time = now - get_idle_duration();
   const Duration previous_duration = busy_time - std::exchange(busy_time_, busy_time);
   const bool is_behind = previous_duration > VideoScheduler::kMaxRoundDuration;
   if (std::exchange(is_behind_, is_behind) != is_behind) worker_.set_media_behind(is_behind);
-  core_.start_round(now, previous_duration);
-  while (core_.run_round_step(io::read_clock())) {
+  core_->start_round(now, previous_duration);
+  while (core_->run_round_step(io::read_clock())) {
   }
+  if (now >= status_time_) update_status();
 }
 
 // Each session also has a socket of its own, so this one gets a read for each. What arrives
 // meanwhile waits for the next round, as it does in those.
 void MediaThread::read_socket() {
   const TimePoint start_time = io::read_clock();
-  for (size_t index = 0; index <= core_.count_sessions(); ++index) {
+  if (pool_.get_size() > 1) transfers_.emplace();
+  for (size_t index = 0; index <= core_->count_sessions(); ++index) {
     const auto datagrams = socket_.receive_batch();
     const TimePoint now = io::read_clock();
     for (const ReceivedBatch& datagram : datagrams)
-      core_.handle_browser_datagram(now, {datagram.source}, datagram.bytes, datagram.read_delay);
+      core_->handle_browser_datagram(now, {datagram.source}, datagram.bytes, datagram.read_delay);
     if (datagrams.size() < io::UdpSocket::kReceiveBatchSize ||
         now - datagrams.back().read_delay > start_time) {
-      return;
+      break;
     }
   }
+  if (!transfers_) return;
+  for (auto& [thread, transfer] : *transfers_) thread->post_transfer(std::move(transfer));
+  transfers_.reset();
 }
 
-GatewayStatus MediaThread::read_status() {
-  GatewayStatus status = core_.get_status();
-  status.socket_overflow_count = socket_.read_drop_counts().overflow_count + port_overflow_count_;
+bool MediaThread::transfer_datagram(TimePoint arrival_time, const IceRoute& route,
+                                    ByteView datagram) {
+  if (!transfers_ || datagram.empty()) return false;
+  MediaThread* thread = nullptr;
+  if (webrtc::is_stun(datagram)) {
+    thread = pool_.find_stun_thread(datagram);
+  } else if (const std::optional<size_t> index = routes_.find_thread(route.address)) {
+    thread = &pool_.get_thread(*index);
+  }
+  if (thread == nullptr || thread == this) return false;
+  Transfer& transfer = (*transfers_)[thread];
+  transfer.datagrams.push_back({route.address, arrival_time, datagram.size()});
+  transfer.bytes.insert(transfer.bytes.end(), datagram.begin(), datagram.end());
+  ++transferred_datagram_count_;
+  return true;
+}
+
+void MediaThread::post_transfer(Transfer transfer) {
+  if (waiting_transfer_size_ >= kMaxWaitingTransferSize) {
+    transfer_overflow_count_ += transfer.datagrams.size();
+    return;
+  }
+  waiting_transfer_size_ += transfer.get_memory_size();
+  loop_.post([this, transfer = std::move(transfer)] { handle_transfer(transfer); });
+}
+
+void MediaThread::handle_transfer(const Transfer& transfer) {
+  waiting_transfer_size_ -= transfer.get_memory_size();
+  const TimePoint now = io::read_clock();
+  ByteReader reader(transfer.bytes);
+  for (const auto& [source, arrival_time, size] : transfer.datagrams)
+    core_->handle_browser_datagram(now, {source}, reader.read_bytes(size), now - arrival_time);
+}
+
+uint64_t MediaThread::read_overflow_count() {
+  return socket_.read_drop_counts().overflow_count + transfer_overflow_count_;
+}
+
+void MediaThread::update_status() {
+  GatewayStatus status = core_->get_status();
+  status.socket_overflow_count = read_overflow_count() + port_overflow_count_;
+  status.transferred_datagram_count = transferred_datagram_count_;
   status.update_time = io::read_clock();
-  return status;
+  status_time_ = status.update_time + kStatusInterval;
+  pool_.get_placement().set_load(index_, status.load.utilization.total, status.admits_joins);
+  const std::lock_guard lock(status_mutex_);
+  status_ = std::move(status);
+}
+
+GatewayStatus MediaThread::get_status() const {
+  const std::lock_guard lock(status_mutex_);
+  return status_;
+}
+
+ThreadSample MediaThread::take_sample(TimePoint now) {
+  CoreSample sample = core_->take_sample(now);
+  return {std::move(sample.browsers),
+          {.packet_count = sample.packet_count,
+           .overflow_count = read_overflow_count(),
+           .send_failure_count = socket_.get_statistics().send_overflow_count,
+           .max_delay = sample.max_delay,
+           .limits_video = sample.limits_video},
+          socket_.take_unconfirmed_batch_count(now)};
 }
 
 WallTime MediaThread::get_wall_time() const {
@@ -110,11 +212,20 @@ std::unique_ptr<ClusterPort> MediaThread::open_cluster_port(bool is_dual_stack,
 }
 
 DatagramSink& MediaThread::get_browser_sink(bool is_tcp) {
-  return is_tcp ? static_cast<DatagramSink&>(tcp_listener_) : socket_;
+  return is_tcp ? static_cast<DatagramSink&>(tcp_connections_) : socket_;
+}
+
+bool MediaThread::add_route(const IceRoute& route) {
+  return route.is_tcp || pool_.get_routes().add_route(route.address, index_);
 }
 
 void MediaThread::remove_route(const IceRoute& route) {
-  if (route.is_tcp) tcp_listener_.close_connection(route.address);
+  route.is_tcp ? tcp_connections_.close_connection(route.address)
+               : pool_.get_routes().remove_route(route.address);
+}
+
+void MediaThread::handle_finished_session(uint64_t session_id) {
+  pool_.get_placement().remove_session(session_id);
 }
 
 std::unique_ptr<JobQueue> MediaThread::create_job_queue() {

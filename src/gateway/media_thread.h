@@ -3,49 +3,99 @@
 #include "gateway/gateway_core.h"
 #include "gateway/handshake_worker.h"
 #include "gateway/ice_tcp_listener.h"
-#include "io/udp_socket.h"
+#include "gateway/route_table.h"
 
 namespace listcast::gateway {
+
+class MediaThreadPool;
+
+// What a thread has measured for GatewayTelemetry.
+struct ThreadSample {
+  std::vector<BrowserSample> browsers;
+  // Without the interfaces' drops.
+  GatewaySample gateway;
+  uint64_t unconfirmed_batch_count = 0;
+};
 
 // Drives one GatewayCore with real sockets, the real clock and a handshake worker.
 class MediaThread final : private Host {
  public:
   // Throws std::system_error if the media address cannot be used.
-  explicit MediaThread(const CoreOptions& options);
-  ~MediaThread() override { loop_.remove_reader(socket_.get_descriptor()); }
+  MediaThread(MediaThreadPool& pool, size_t index, const CoreOptions& options,
+              io::PortSharing sharing);
+  ~MediaThread() override;
 
-  // Waits for input until `deadline` at most, handles it, and runs one round.
-  void run_round(TimePoint deadline);
+  void start();
+  // Ends all sessions without a leave. Idempotent.
+  void stop();
 
-  // Thread-safe.
+  // These five are thread-safe.
+  void post_task(std::function<void(GatewayCore&)> task);
+  void post_connection(IceTcpConnection connection);
   io::EventLoop& get_loop() { return loop_; }
   HandshakeWorker& get_worker() { return worker_; }
+  // It is up to 100 ms old unless the thread has stalled.
+  GatewayStatus get_status() const;
 
-  GatewayCore& get_core() { return core_; }
+  // Only the thread itself may call the following, once it has started.
+  GatewayCore& get_core() { return *core_; }
   // The UDP socket of the media address.
   io::UdpSocket& get_socket() { return socket_; }
-  GatewayStatus read_status();
+  ThreadSample take_sample(TimePoint now);
+  void update_status();
 
  private:
   class SystemPort;
+
+  // The datagrams that one thread has received for another.
+  struct Transfer {
+    struct Datagram {
+      SocketAddress source;
+      TimePoint arrival_time;
+      size_t size = 0;
+    };
+
+    size_t get_memory_size() const { return bytes.size() + datagrams.size() * sizeof(Datagram); }
+
+    std::vector<Datagram> datagrams;
+    Bytes bytes;
+  };
 
   WallTime get_wall_time() const override;
   std::unique_ptr<ClusterPort> open_cluster_port(bool is_dual_stack,
                                                  ClusterPort::Handler handler) override;
   DatagramSink& get_browser_sink(bool is_tcp) override;
+  bool add_route(const IceRoute& route) override;
   void remove_route(const IceRoute& route) override;
+  bool transfer_datagram(TimePoint arrival_time, const IceRoute& route, ByteView datagram) override;
   std::unique_ptr<JobQueue> create_job_queue() override;
   size_t count_waiting_jobs(RequestClass request_class) const override;
   ThreadTimes read_thread_times() const override;
+  void handle_finished_session(uint64_t session_id) override;
 
+  void run_round();
   void read_socket();
+  // Thread-safe.
+  void post_transfer(Transfer transfer);
+  void handle_transfer(const Transfer& transfer);
+  uint64_t read_overflow_count();
   Duration get_idle_duration() const { return sleep_duration_ + loop_.get_wait_duration(); }
 
+  MediaThreadPool& pool_;
+  const size_t index_;
   io::EventLoop loop_;
   SystemRandom random_;
   HandshakeWorker worker_;
   io::UdpSocket socket_;
-  IceTcpListener tcp_listener_;
+  IceTcpConnections tcp_connections_;
+  RouteTable::Cache routes_;
+  // For the other threads, while this one reads its socket. Otherwise absent, so that no datagram
+  // is transferred twice.
+  std::optional<std::map<MediaThread*, Transfer>> transfers_;
+  // Of the transfers that wait for this thread.
+  std::atomic<size_t> waiting_transfer_size_ = 0;
+  std::atomic<uint64_t> transfer_overflow_count_ = 0;
+  uint64_t transferred_datagram_count_ = 0;
   // Of all ports to the cluster.
   uint64_t port_overflow_count_ = 0;
   TimePoint round_time_;
@@ -54,7 +104,11 @@ class MediaThread final : private Host {
   TimePoint busy_time_;
   // Whether the latest round has delayed media.
   bool is_behind_ = false;
-  GatewayCore core_;
+  TimePoint status_time_;
+  mutable std::mutex status_mutex_;
+  GatewayStatus status_;
+  std::unique_ptr<GatewayCore> core_;
+  std::jthread thread_;
 };
 
 }  // namespace listcast::gateway

@@ -1,10 +1,14 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
+#include <bit>
 #include <cstdint>
+#include <functional>
 
 namespace listcast::webrtc {
 
-// Totals over all connections of a process.
+// Totals over all connections of a thread. Every field is a uint64_t, which operator+= relies on.
 struct Counters {
   uint64_t received_packet_count = 0;
   uint64_t sent_packet_count = 0;
@@ -23,6 +27,13 @@ struct Counters {
   uint64_t congestion_drop_count = 0;
   uint64_t overload_drop_count = 0;
 };
+
+inline Counters& operator+=(Counters& total, const Counters& addend) {
+  using Fields = std::array<uint64_t, sizeof(Counters) / sizeof(uint64_t)>;
+  auto sums = std::bit_cast<Fields>(total);
+  std::ranges::transform(sums, std::bit_cast<Fields>(addend), sums.begin(), std::plus());
+  return total = std::bit_cast<Counters>(sums);
+}
 
 // The packets of one direction of a link, before any repair.
 struct LossCount {

@@ -5,6 +5,7 @@
 //   INTERPOSER_SEND_COST_FILE        holds an int64 of nanoseconds that a send takes per byte
 //   INTERPOSER_NETLINK_BLOCK_FILE    holds an int64 that blocks netlink requests while it is not 0
 //   INTERPOSER_DTLS_BLOCK_FILE       holds an int64 that blocks DTLS handshakes while it is not 0
+//   INTERPOSER_REFUSE_STEERING       attaching an eBPF program to a port fails with EPERM
 //   INTERPOSER_STARTUP_SIGNAL        is raised while the libraries are initialized
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -113,6 +114,11 @@ int SSL_do_handshake(void* connection) {
 int setsockopt(int descriptor, int level, int name, const void* value, socklen_t size) noexcept {
   static auto* const original =
       find_original<int(int, int, int, const void*, socklen_t)>("setsockopt");
+  if (level == SOL_SOCKET && name == SO_ATTACH_REUSEPORT_EBPF &&
+      std::getenv("INTERPOSER_REFUSE_STEERING") != nullptr) {
+    errno = EPERM;
+    return -1;
+  }
   const char* setting = std::getenv("INTERPOSER_RECEIVE_BUFFER_SIZE");
   if (setting == nullptr || level != SOL_SOCKET || (name != SO_RCVBUF && name != SO_RCVBUFFORCE)) {
     return original(descriptor, level, name, value, size);

@@ -1,7 +1,10 @@
 """Speaks the gateway's signaling protocol, without a browser."""
 
+import hmac
 import json
+import re
 import socket
+import struct
 from typing import Any, Optional
 
 import websocket
@@ -10,6 +13,7 @@ from harness.local_cluster import TIMEOUT_SECONDS, Cluster, wait_until
 from harness.udp_proxy import parse_address
 
 FIRST, SECOND = "site-0-gateway-0", "site-1-gateway-0"
+STUN_COOKIE = 0x2112A442
 
 
 class Connection:
@@ -58,6 +62,21 @@ class Connection:
             return None
 
         return wait_until(read_next)
+
+
+def encode_binding_request(answer: str) -> bytes:
+    fragment, password = (
+        re.findall(rf"a=ice-{name}:(\S+)", answer)[0].encode() for name in ("ufrag", "pwd")
+    )
+    username = fragment + b":abc"
+    body = struct.pack("!HH", 6, len(username)) + username
+    message = struct.pack("!HHI12s", 1, len(body) + 24, STUN_COOKIE, b"") + body
+    return message + struct.pack("!HH", 8, 20) + hmac.digest(password, message, "sha1")
+
+
+def read_metric(cluster: Cluster, name: str) -> int:
+    text = cluster.fetch_text(FIRST, "/metrics")
+    return sum(map(int, re.findall(rf"^listcast_gateway_{re.escape(name)} (\d+)", text, re.M)))
 
 
 def join_call(

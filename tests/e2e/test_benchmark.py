@@ -33,7 +33,9 @@ def test_joins_have_a_cost_and_end_with_a_leave(tmp_path: Path) -> None:
 
 
 @pytest.mark.usefixtures("namespace")
-@pytest.mark.parametrize("forwarder", ["listcast", "gateway", "gateway-per-member", "janus-webrtc"])
+@pytest.mark.parametrize(
+    "forwarder", ["listcast", "gateway", "gateway-per-core", "gateway-per-member", "janus-webrtc"]
+)
 def test_trial_delivers_verified_audio_and_video(forwarder: str, tmp_path: Path) -> None:
     if forwarder == "janus-webrtc" and shutil.which("janus") is None:
         pytest.skip("only `make bench-webrtc` installs Janus")

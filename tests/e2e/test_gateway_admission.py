@@ -1,8 +1,6 @@
 """Running calls come first: handshakes, refusals and drains, without a browser."""
 
-import hmac
 import os
-import re
 import signal
 import socket
 import struct
@@ -15,9 +13,15 @@ import pytest
 
 from harness.local_cluster import BUILD_DIRECTORY, TIMEOUT_SECONDS, Cluster, wait_until
 from harness.udp_proxy import parse_address
-from signaling_client import FIRST, SECOND, Connection, join_call
+from signaling_client import (
+    FIRST,
+    SECOND,
+    Connection,
+    encode_binding_request,
+    join_call,
+    read_metric,
+)
 
-STUN_COOKIE = 0x2112A442
 # The gateway's limits.
 MAX_WAITING_JOB_COUNT = 128
 MAX_PENDING_OFFER_COUNT = 8
@@ -36,7 +40,8 @@ def block_file(cluster: Cluster, tmp_path: Path) -> Iterator[BinaryIO]:
     path = tmp_path / "dtls-block"
     path.write_bytes(struct.pack("q", 1))
     cluster.stop_node(FIRST, signal.SIGKILL)
-    cluster.start_node(FIRST, environment={
+    # Each thread has a handshake queue of its own.
+    cluster.start_node(FIRST, "--threads=1", environment={
         "LD_PRELOAD": str(BUILD_DIRECTORY / "lib" / "libtest_interposer.so"),
         "INTERPOSER_DTLS_BLOCK_FILE": str(path),
     })
@@ -44,16 +49,6 @@ def block_file(cluster: Cluster, tmp_path: Path) -> Iterator[BinaryIO]:
     with path.open("r+b", buffering=0) as file:
         yield file
         file.write(bytes(8))
-
-
-def encode_binding_request(answer: str) -> bytes:
-    fragment, password = (
-        re.findall(rf"a=ice-{name}:(\S+)", answer)[0].encode() for name in ("ufrag", "pwd")
-    )
-    username = fragment + b":abc"
-    body = struct.pack("!HH", 6, len(username)) + username
-    message = struct.pack("!HHI12s", 1, len(body) + 24, STUN_COOKIE, b"") + body
-    return message + struct.pack("!HH", 8, 20) + hmac.digest(password, message, "sha1")
 
 
 def start_handshake(cluster: Cluster) -> None:
@@ -110,11 +105,6 @@ def test_full_handshake_queue_refuses_all_but_resumptions_with_a_retry_time(
     for _ in range(MAX_PENDING_OFFER_COUNT):
         member.read_message("answer")
     assert join_call(cluster, "ann").read_message("joined")["member_id"] == 1
-
-
-def read_metric(cluster: Cluster, name: str) -> int:
-    text = cluster.fetch_text(FIRST, "/metrics")
-    return sum(map(int, re.findall(rf"^listcast_gateway_{re.escape(name)} (\d+)", text, re.M)))
 
 
 def test_drain_notices_are_paced(cluster: Cluster) -> None:

@@ -99,6 +99,20 @@ TEST(ConnectionTableTest, StandbyBecomesActiveAlthoughASavedJoinExceedsTheLimit)
   EXPECT_NO_THROW(table.admit_connection({}, connections[1], {"call", "bob"}, {1, 10}));
 }
 
+TEST(ConnectionTableTest, TheTablesOfAllThreadsShareOneLimit) {
+  const auto counts = std::make_shared<ConnectionCounts>();
+  ConnectionTable first(2, counts);
+  ConnectionTable second(2, counts);
+  std::array<TestConnection, 3> connections;
+  first.admit_connection({}, connections[0], {"a", "ann"}, {1, 10});
+  EXPECT_TRUE(first.try_reserve_entry(connections[1], {"a", "bob"}));
+  EXPECT_FALSE(second.try_reserve_entry(connections[2], {"b", "cat"}));
+  first.admit_connection({}, connections[1], {"a", "bob"}, {2, 11});
+  EXPECT_THROW(second.try_reserve_entry(connections[2], {"b", "cat"}), SignalingError);
+  first.remove_connection(connections[0]);
+  EXPECT_TRUE(second.try_reserve_entry(connections[2], {"b", "cat"}));
+}
+
 nlohmann::json format_members(std::vector<MemberQuality> members) {
   return nlohmann::json::parse(format_event(QualityEvent{std::move(members)}))["members"];
 }
