@@ -32,6 +32,8 @@ processes withdraws some verdicts on the links of a failed gateway.
 | Failure | Seeds | Cause |
 |---|---|---|
 | P7: loss on a browser's link that only reorders | About 40 | `ArrivalLog` never reported a packet that arrived after its range had been reported |
+| P7: loss on a browser's uplink after a NAT rebinding | 4 of a further 190 | The gateway discards datagrams from a new address until an ICE check proves it, and counted them as the link's loss. A new route now restarts the arrival log. |
+| P7: loss on the downlink of a paused browser | 2 | The verdict was right: its receive buffer overflowed. The history lacked those drops, and now has them. |
 | P5: gaps of 1.1 to 3.8 s | 19 of 84 with gateway faults | Mostly a gateway that is cut from its relays and still answers its browsers |
 
 None failed P1 to P4.

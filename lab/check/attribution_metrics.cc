@@ -203,7 +203,7 @@ Measurement count_wrong_verdicts(const RunModel& model, const Expectation& expec
     }
     const bool is_adjacent =
         hop.kind != HopKind::kRelay && has_dropping_relay(model, drops, hop, recent);
-    // The history lacks the drops at the socket of a paused participant.
+    // The history lacks the drops at the socket of a killed participant.
     const bool is_participant_down =
         hop.kind == HopKind::kDownlink &&
         model.get_faults().get_downtime(hop.participant).overlaps(recent);

@@ -47,6 +47,11 @@ class HomeNetwork final : public DatagramSink {
     home_link_.set_rate_fault(context_.now, direction, fault_index, is_active);
   }
 
+  // The participant's receive buffer is the end of its downlink.
+  void count_socket_overflow(Datagram& datagram) {
+    count_drop(downlink_, context_.now, datagram.get_bytes().size());
+  }
+
   // Serves fair queues, and records drop counts and offered bytes in the history.
   void handle_timeout();
   TimePoint get_next_deadline() const {

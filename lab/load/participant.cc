@@ -85,7 +85,9 @@ void Participant::update_media() {
 }
 
 void Participant::handle_datagram(Datagram& datagram) {
-  if (state_ == State::kPaused && socket_buffer_.size() < kSocketBufferDatagramCount) {
+  if (state_ == State::kPaused) {
+    if (socket_buffer_.size() == kSocketBufferDatagramCount)
+      return network_.count_socket_overflow(datagram);
     socket_buffer_.push_back(datagram);
   }
   if (state_ != State::kRunning || clients_.empty()) return;

@@ -36,7 +36,10 @@ void IceServer::Session::send_batch(ByteView batch, size_t datagram_size) {
 }
 
 bool IceServer::Session::handle_check(TimePoint now, const IceRoute& route) {
-  if (std::erase(routes_, route) == 0 && !server_.host_.add_route(route)) return false;
+  if (std::erase(routes_, route) == 0) {
+    if (!server_.host_.add_route(route)) return false;
+    handler_.handle_new_route();
+  }
   receive_time_ = now;
   if (routes_.size() == kMaxRouteCount) remove_route(routes_.front());
   routes_.push_back(route);

@@ -21,6 +21,7 @@ class IceServer {
       virtual ~Handler() = default;
       // Returns whether the datagram is authentic. It must not destroy a session.
       virtual bool handle_datagram(TimePoint now, TimePoint arrival_time, ByteView datagram) = 0;
+      virtual void handle_new_route() {}
     };
 
     Session(TimePoint now, IceServer& server, Random& random, Handler& handler);

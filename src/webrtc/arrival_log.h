@@ -14,6 +14,8 @@ class ArrivalLog {
   // If the packet has been reported as missing, the next feedback starts with it, as a browser's
   // does.
   void add_packet(TimePoint arrival_time, uint16_t transport_sequence);
+  // The next packet starts the log again, so those before it are neither reported nor counted.
+  void restart_log() { has_started_ = false; }
   bool is_empty() const { return report_index_ == times_.size(); }
   bool is_half_full() const { return times_.size() - counted_index_ >= kMaxPacketCount / 2; }
   rtp::TransportFeedback take_feedback();

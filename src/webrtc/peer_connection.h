@@ -80,6 +80,9 @@ class PeerConnection {
   void set_uplink_limit(TimePoint now, uint64_t bits_per_second);
   // Tells the receivers of all tracks.
   void announce_uplink_loss(double loss_ratio);
+  // The browser has proved a new address. Its uplink has not lost the packets that came from there
+  // before, which the gateway had to discard.
+  void handle_new_route() { arrivals_.restart_log(); }
   const LossCount& get_uplink_loss() const { return arrivals_.get_loss(); }
 
   // Both ignore a source without a subscription. A packet leaves with handle_timeout.

@@ -62,6 +62,10 @@ foreach(seed 1240346 3002046 3001317 1240620 3002562 3006388)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})
 endforeach()
 add_test(NAME sim.replay COMMAND listcast-sim --seed 1000 --count 12 --check-replay)
+# A browser's NAT rebinds; its downlink reorders; its receive buffer overflows in a pause.
+foreach(seed 1202 1275 123 257 253)
+  add_test(NAME sim.gateways.seed_${seed} COMMAND listcast-sim --gateways --seed ${seed})
+endforeach()
 add_test(NAME sim.gateways.replay COMMAND listcast-sim --gateways --seed 2 --count 8 --check-replay)
 
 # Each planted bug must make some seed fail with the promise that it breaks.

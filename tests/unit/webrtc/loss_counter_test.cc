@@ -42,6 +42,17 @@ TEST(LossCounterTest, LateArrivalIsReportedAgainWithItsSuccessors) {
   EXPECT_EQ(log.get_loss().packet_count, 4);
 }
 
+TEST(LossCounterTest, RestartedLogCountsOnlyLaterGaps) {
+  ArrivalLog log;
+  TimePoint now{1s};
+  for (uint16_t sequence = 0; sequence < 100; ++sequence, now += 20ms) {
+    if (sequence == 40) log.restart_log();
+    if ((sequence < 10 || sequence >= 40) && sequence != 50) log.add_packet(now, sequence);
+    log.take_feedback();
+  }
+  EXPECT_EQ(log.get_loss().lost_count, 1);
+}
+
 void send_audio(Downlink& downlink, TimePoint now, uint32_t ssrc) {
   const Bytes extension = {0xbe, 0xde, 0, 1, 0x31, 0, 0, 0};
   const rtp::Packet packet{.ssrc = ssrc, .extension = extension, .payload = extension};
