@@ -68,20 +68,6 @@ Bytes read_transaction_id(ByteView message) {
 
 }  // namespace
 
-std::optional<uint64_t> find_bit_rate(ByteView datagram) {
-  constexpr uint16_t kApplicationFeedbackHeader = 0x8fce;
-  constexpr int kMantissaBitCount = 18;
-  for (ByteReader reader(datagram); reader.get_remaining_size() > 0;) {
-    const uint16_t header = rtp::read_big_endian_16(reader);
-    ByteReader body(reader.read_bytes(4 * rtp::read_big_endian_16(reader)));
-    body.read<uint64_t>();  // Two SSRCs
-    if (header != kApplicationFeedbackHeader || as_text(body.read_bytes(4)) != "REMB") continue;
-    const uint32_t word = rtp::read_big_endian_32(body);
-    return uint64_t{word % (1 << kMantissaBitCount)} << (word >> kMantissaBitCount) % 64;
-  }
-  return {};
-}
-
 PeerConnection::PeerConnection(DatagramSink& sink, MediaListener& listener, Random& random,
                                uint32_t audio_ssrc)
     : sink_(sink),
@@ -240,7 +226,7 @@ void PeerConnection::handle_datagram(TimePoint now, TimePoint arrival_time,
   const ByteView plaintext = transport_.handle_datagram(datagram, server_fingerprint_, buffer);
   if (const auto content = rtp::parse_rtcp(plaintext)) {
     handle_rtcp(now, *content);
-    if (const auto bit_rate = find_bit_rate(plaintext)) listener_.handle_target_bit_rate(*bit_rate);
+    if (content->bit_rate) listener_.handle_target_bit_rate(*content->bit_rate);
   } else if (const auto packet = rtp::parse_packet(plaintext)) {
     handle_rtp(now, arrival_time, *packet);
   }

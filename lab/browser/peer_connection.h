@@ -12,9 +12,6 @@
 
 namespace listcast::browser {
 
-// Returns the receiver estimated maximum bit rate (REMB) in a valid compound RTCP packet.
-std::optional<uint64_t> find_bit_rate(ByteView datagram);
-
 // Its functions must not call back into the connection.
 class MediaListener {
  public:

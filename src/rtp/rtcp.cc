@@ -47,6 +47,32 @@ void read_transport_layer_feedback(uint8_t format, ByteReader& body, RtcpContent
   }
 }
 
+void read_reception_reports(uint8_t count, ByteReader& body, RtcpContent& content) {
+  constexpr size_t kBlockSize = 24;
+  for (; count > 0 && body.get_remaining_size() >= kBlockSize; --count) {
+    ReceptionReport& report = content.reception_reports.emplace_back();
+    report.ssrc = read_big_endian_32(body);
+    const uint32_t loss = read_big_endian_32(body);
+    report.loss_fraction = loss >> 24;
+    // Duplicates can make the count negative.
+    report.lost_count = std::max(static_cast<int32_t>(loss << 8) >> 8, 0);
+    report.highest_sequence = read_big_endian_32(body);
+    body.read<uint32_t>();  // The jitter
+    report.sender_report_id = read_big_endian_32(body);
+    report.sender_report_delay = read_big_endian_32(body);
+  }
+}
+
+// draft-alvestrand-rmcat-remb-03, section 2.2.
+void read_bit_rate(ByteReader body, RtcpContent& content) {
+  // A larger one would overflow.
+  constexpr uint32_t kMaxExponent = 63 - kRembMantissaBits;
+  if (read_big_endian_32(body) != kRembIdentifier) return;
+  const uint32_t word = read_big_endian_32(body);
+  const uint32_t exponent = std::min((word >> kRembMantissaBits) % 64, kMaxExponent);
+  if (body.is_valid()) content.bit_rate = uint64_t{word % (1 << kRembMantissaBits)} << exponent;
+}
+
 void read_extended_report(ByteReader& body, RtcpContent& content) {
   const uint32_t ssrc = read_big_endian_32(body);
   while (body.get_remaining_size() > 0) {
@@ -74,6 +100,10 @@ std::optional<RtcpContent> parse_rtcp(ByteView datagram) {
       content.sender_report = {read_big_endian_32(body), be64toh(body.read<uint64_t>()),
                                read_big_endian_32(body), read_big_endian_32(body),
                                read_big_endian_32(body)};
+      read_reception_reports(flags & kFormatMask, body, content);
+    } else if (type == kReceiverReportType && body.get_remaining_size() > 0) {
+      body.read<uint32_t>();  // The sender of the report
+      read_reception_reports(flags & kFormatMask, body, content);
     } else if (type == kTransportLayerFeedbackType) {
       read_transport_layer_feedback(flags & kFormatMask, body, content);
     } else if (type == kExtendedReportType) {
@@ -83,6 +113,7 @@ std::optional<RtcpContent> parse_rtcp(ByteView datagram) {
       const uint32_t media_ssrc = read_big_endian_32(body);
       const uint8_t format = flags & kFormatMask;
       if (format == kPictureLossFormat) content.keyframe_request_ssrcs.push_back(media_ssrc);
+      if (format == kApplicationFormat) read_bit_rate(body, content);
       while (format == kFullIntraRequestFormat && body.get_remaining_size() > 0) {
         content.keyframe_request_ssrcs.push_back(read_big_endian_32(body));
         body.read<uint32_t>();  // The request's sequence number

@@ -42,6 +42,9 @@ struct ReferenceTime {
 struct RtcpContent {
   std::optional<ReferenceTime> reference_time;
   std::optional<SenderReport> sender_report;
+  std::vector<ReceptionReport> reception_reports;
+  // A receiver estimated maximum bit rate (REMB), in bits per second.
+  std::optional<uint64_t> bit_rate;
   // The streams that a picture loss indication or a full intra request names.
   std::vector<uint32_t> keyframe_request_ssrcs;
   // The SSRC and sequence number of each packet that a generic NACK names.

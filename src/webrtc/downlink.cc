@@ -76,7 +76,7 @@ std::vector<SharedPacket> Downlink::handle_feedback(TimePoint now,
     while (sent_packets_.size() > age) sent_packets_.pop_front();
     SentPacket& sent = sent_packets_.front();
     const bool is_lost = !arrival_time;
-    controller_.add_packet(now, 0, {sent.send_time.time_since_epoch(), arrival_time, sent.size});
+    gate_.add_packet(now, {sent.send_time.time_since_epoch(), arrival_time, sent.size});
     delay = now - sent.send_time;
     loss_.add_result(now, next_sequence_ - age, is_lost, sent.ssrc);
     if (SharedPacket& packet = sent.packet; packet && packet->is_shared()) {
@@ -89,12 +89,22 @@ std::vector<SharedPacket> Downlink::handle_feedback(TimePoint now,
   return lost_packets;
 }
 
+void Downlink::handle_report(TimePoint now, LossCount loss) {
+  loss_.add_totals(loss);
+  report_estimator_.handle_report(now, loss);
+  update_pacing_rate(now);
+}
+
+void Downlink::handle_receiver_estimate(TimePoint now, double bits_per_second) {
+  report_estimator_.handle_receiver_estimate(now, bits_per_second);
+  update_pacing_rate(now);
+}
+
 void Downlink::update_rate(TimePoint now, Duration feedback_delay) {
   // A minimum that rises slowly, because a sample includes queues and the wait for the feedback.
   const Duration previous = round_trip_time_.value_or(feedback_delay);
   round_trip_time_ = std::min(feedback_delay, previous + (feedback_delay - previous) / 256);
-  if (!controller_.is_update_due(now)) return;
-  controller_.update_rate(now, *round_trip_time_);
+  if (!gate_.update_rate(now, *round_trip_time_)) return;
   if (const auto probe = controller_.poll_probe_request()) {
     probe_bits_per_second_ = probe->bits_per_second;
     probe_end_time_ = now + probe->duration;
@@ -103,7 +113,8 @@ void Downlink::update_rate(TimePoint now, Duration feedback_delay) {
 }
 
 void Downlink::update_pacing_rate(TimePoint now) {
-  const std::optional<double> rate = rate_ = controller_.get_rate();
+  const std::optional<double> rate = rate_ =
+      has_feedback() ? controller_.get_rate() : report_estimator_.get_rate();
   if (now >= probe_end_time_ || !rate) {
     probe_bits_per_second_ = 0;
     probe_end_time_ = kNever;
@@ -193,13 +204,13 @@ void Downlink::record_transmission(TimePoint now, const PaddedPacket& entry) {
   packet.send_time = now;
   if (packet.duplicate) duplicates_.emplace_back(now + kDuplicateDelay, packet.duplicate);
   if (packet.get_form() == OutgoingPacket::Form::kSrtp) copy_end_time_ = now + kMaxCopyReportDelay;
+  const uint32_t size = packet.get_size() + entry.padding_size + kPacketOverhead;
+  if (!has_feedback()) report_estimator_.add_sent_bytes(size);
   if (!packet.has_transport_sequence()) return;
   ++sent_count_;
   packet.set_transport_sequence(next_sequence_++);
   // Only a stream's history shares a packet that needs its feedback.
-  sent_packets_.push_back(
-      {now, packet.is_shared() ? &packet : nullptr, packet.ssrc,
-       static_cast<uint32_t>(packet.get_size() + entry.padding_size + kPacketOverhead)});
+  sent_packets_.push_back({now, packet.is_shared() ? &packet : nullptr, packet.ssrc, size});
   if (sent_packets_.size() > kMaxUnreportedCount) sent_packets_.pop_front();
 }
 

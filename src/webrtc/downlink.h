@@ -7,7 +7,9 @@
 #include "congestion/congestion_controller.h"
 #include "rtp/transport_feedback.h"
 #include "webrtc/batch_planner.h"
+#include "webrtc/feedback_gate.h"
 #include "webrtc/loss_counter.h"
+#include "webrtc/report_estimator.h"
 
 namespace listcast::webrtc {
 
@@ -34,6 +36,8 @@ class Downlink {
 
   Downlink(Sink sink, PaddingSource create_padding)
       : sink_(std::move(sink)), create_padding_(std::move(create_padding)) {}
+  Downlink(const Downlink&) = delete;
+  Downlink& operator=(const Downlink&) = delete;
 
   // Both only queue the packet. handle_timeout sends it.
   void send_packet(TimePoint now, SharedPacket packet, Priority priority);
@@ -42,6 +46,10 @@ class Downlink {
   void discard_packets(uint32_t ssrc);
   // Returns the lost packets that their streams still hold.
   std::vector<SharedPacket> handle_feedback(TimePoint now, const rtp::TransportFeedback& feedback);
+  bool has_feedback() const { return round_trip_time_.has_value(); }
+  // Both are for a receiver without transport-wide feedback. See ReportEstimator.
+  void handle_report(TimePoint now, LossCount loss);
+  void handle_receiver_estimate(TimePoint now, double bits_per_second);
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const;
 
@@ -50,7 +58,9 @@ class Downlink {
   void set_shedding(bool is_shedding) { is_shedding_ = is_shedding; }
   bool is_shedding() const { return is_shedding_; }
   // In bits per second. Absent without a limit.
-  std::optional<double> get_capacity() const { return controller_.get_sustained_rate(); }
+  std::optional<double> get_capacity() const {
+    return has_feedback() ? controller_.get_sustained_rate() : rate_;
+  }
   // Whether more video would be too late to be of use.
   bool is_overloaded() const {
     return is_shedding_ || (rate_ && 8.0 * queued_bytes_ > *rate_ * to_seconds(kMaxBacklog));
@@ -87,7 +97,7 @@ class Downlink {
   Sink sink_;
   PaddingSource create_padding_;
   bool is_shedding_ = false;
-  // As of the controller's last update, in bits per second. Absent without a limit.
+  // As of the last update_pacing_rate, in bits per second. Absent without a limit.
   std::optional<double> rate_;
 
   Duration hold_duration_ = kMaxHoldDuration;
@@ -111,13 +121,16 @@ class Downlink {
   // The packets without feedback. The last has the sequence number before `next_sequence_`.
   std::deque<SentPacket> sent_packets_;
   uint16_t next_sequence_ = 1;
+  // Absent before the first feedback.
   std::optional<Duration> round_trip_time_;
   LossCounter loss_;
   uint64_t sent_count_ = 0;
   DropCounts drop_counts_;
   // Until then, a late arrival may be the exact copy of a lost packet.
   TimePoint copy_end_time_;
+  ReportEstimator report_estimator_;
   congestion::CongestionController controller_{congestion::Side::kSender};
+  FeedbackGate gate_{controller_};
 };
 
 }  // namespace listcast::webrtc

@@ -1,6 +1,7 @@
 #include "webrtc/loss_counter.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace listcast::webrtc {
 namespace {
@@ -30,6 +31,14 @@ void LossCounter::add_result(TimePoint now, uint16_t sequence, bool is_missing, 
     missing_packets_.pop_front();
     ++count_.lost_count;
   }
+}
+
+void LossCounter::add_totals(LossCount loss) {
+  if (loss.packet_count == 0) return;
+  count_.packet_count += loss.packet_count;
+  count_.lost_count += loss.lost_count;
+  recent_ratio_ = std::lerp(recent_ratio_, 1.0 * loss.lost_count / loss.packet_count,
+                            std::min(loss.packet_count / kAveragingCount, 1.0));
 }
 
 void LossCounter::remove_stream(uint32_t ssrc) {

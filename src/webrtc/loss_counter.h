@@ -16,6 +16,8 @@ class LossCounter {
   // Takes the first result of each packet, in the order of `sequence`. A browser also misses the
   // packets of a stream that it has not negotiated, so `ssrc` counts from its first arrival.
   void add_result(TimePoint now, uint16_t sequence, bool is_missing, uint32_t ssrc = 0);
+  // For a receiver that reports only totals.
+  void add_totals(LossCount loss);
   // Forgets the stream's missing packets: the browser stopped receiving before it said so.
   void remove_stream(uint32_t ssrc);
   // Takes a packet that may have been missing at first.

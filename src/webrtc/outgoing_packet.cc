@@ -61,10 +61,13 @@ void OutgoingPacket::set_transport_sequence(uint16_t transport_sequence) {
 }
 
 void OutgoingPacket::write_datagram(uint8_t* output, uint8_t padding_size) const {
-  uint8_t* end = std::ranges::copy(body_, std::copy_n(head_.data(), head_size_, output)).out;
+  const size_t size = get_size();
+  ByteWriter writer({output, size});
+  writer.write_bytes(ByteView(head_).first(head_size_));
+  writer.write_bytes(body_);
   if (padding_size == 0) return;
   output[0] |= rtp::kPaddingBit;
-  *std::fill_n(end, padding_size - 1, 0) = padding_size;
+  *std::fill_n(output + size, padding_size - 1, 0) = padding_size;
 }
 
 Bytes OutgoingPacket::copy_datagram() const {

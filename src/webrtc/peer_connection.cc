@@ -263,6 +263,11 @@ void PeerConnection::handle_rtcp(const rtp::RtcpContent& content) {
       repair_packet(packet->ssrc, packet->sequence);
     }
   }
+  for (const rtp::ReceptionReport& report : content.reception_reports) {
+    if (SendStream* stream = downlink_.has_feedback() ? nullptr : find_stream(report.ssrc))
+      downlink_.handle_report(now_, stream->handle_reception_report(report));
+  }
+  if (content.bit_rate) downlink_.handle_receiver_estimate(now_, *content.bit_rate);
   for (const auto& [ssrc, sequence] : content.missing_packets) repair_packet(ssrc, sequence);
   for (const uint32_t ssrc : content.keyframe_request_ssrcs) {
     for (const auto& [source, sender] : senders_) {
@@ -277,9 +282,14 @@ void PeerConnection::handle_rtcp(const rtp::RtcpContent& content) {
 }
 
 void PeerConnection::repair_packet(uint32_t ssrc, uint16_t sequence) {
-  for (const auto& [source, sender] : senders_) {
-    if (ssrc == sender.stream->get_ssrc()) sender.stream->repair_packet(now_, sequence);
+  if (SendStream* stream = find_stream(ssrc)) stream->repair_packet(now_, sequence);
+}
+
+SendStream* PeerConnection::find_stream(uint32_t ssrc) {
+  for (const auto& [source, stream] : confirmed_streams_) {
+    if (stream->get_ssrc() == ssrc) return stream;
   }
+  return nullptr;
 }
 
 void PeerConnection::handle_timeout(TimePoint now) {
@@ -379,6 +389,8 @@ void PeerConnection::send_packet(TimePoint now, SourceId source, const rtp::Sour
   if (!stream->has_notice()) return;
   if (const std::string cause = stream->take_decoding_problem(); !cause.empty())
     handler_.handle_undecodable_video(source, cause);
+  if (const std::optional<int> degrees = stream->take_rotation())
+    handler_.handle_rotation(source, *degrees);
   if (const std::optional<rtp::SenderReport> report = stream->take_sender_report()) {
     downlink_.send_rtcp(now, rtp::RtcpWriter(*report, senders_.at(source).stream_id).get_datagram(),
                         /*is_urgent=*/false);

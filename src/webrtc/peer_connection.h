@@ -46,6 +46,9 @@ class PeerConnection {
     virtual void handle_layer_change(TimePoint now) = 0;
     // The browser cannot play `source`, for the reason `cause`. Called once per subscription.
     virtual void handle_undecodable_video(SourceId /*source*/, const std::string& /*cause*/) {}
+    // The browser has to turn the pictures of `source` clockwise by `degrees` itself, because it
+    // has not negotiated the orientation extension. A subscription starts at 0.
+    virtual void handle_rotation(SourceId /*source*/, int /*degrees*/) {}
   };
 
   PeerConnection(LocalTransport transport, BatchSink sink, Handler& handler, Counters& counters);
@@ -141,6 +144,7 @@ class PeerConnection {
   void update_layer_order(LayerId layer, ByteView payload);
   void remove_ended_streams(const Offer& offer);
   void list_confirmed_streams();
+  SendStream* find_stream(uint32_t ssrc);
   SendStream* find_ready_stream(SourceId source);
   void repair_packet(uint32_t ssrc, uint16_t sequence);
   SharedPacket create_padding();

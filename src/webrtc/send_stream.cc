@@ -56,6 +56,7 @@ bool SendStream::send_packet(TimePoint now, const rtp::SourcePacket& source,
   if (translator_.get_waiting_track_id() == packet.track_id) return admit_keyframe_request(now);
   if (content->media) {
     is_last_frame_keyframe_ = packet.flags.is_keyframe;
+    if (extension_ids_.orientation == 0) update_rotation(*content->media, packet.flags.is_keyframe);
     send_media(now, *content->media, source.get_storage(), *format);
   }
   if (content->report) {
@@ -146,6 +147,9 @@ void SendStream::count_dropped_packet() {
 void SendStream::send_media(TimePoint now, rtp::Packet& packet, const Payload& storage,
                             const PayloadFormat& format) {
   if (!sequence_offset_) sequence_offset_ = rtp::kMaxSequenceStep - packet.sequence;
+  const auto step =
+      static_cast<int16_t>(packet.sequence - std::exchange(input_sequence_, packet.sequence));
+  upstream_gap_count_ += std::max(step - 1, 0);
   packet.sequence += *sequence_offset_;
   packet.ssrc = ssrc_;
   packet.payload_type = format.payload_type;
@@ -215,6 +219,30 @@ void SendStream::send_video(TimePoint now, SharedPacket packet, const PayloadFor
   trim_history(now);
   history_.push_back({packet, format.rtx_payload_type});
   downlink_.send_packet(now, std::move(packet), Downlink::Priority::kVideo);
+}
+
+// 3GPP TS 26.114, section 7.4.5: the last packet of a keyframe, and of a frame that changes it.
+void SendStream::update_rotation(const rtp::Packet& packet, bool is_keyframe) {
+  if (!packet.has_marker || (packet.extension.empty() && !is_keyframe)) return;
+  const ByteView value = rtp::find_extension_element(packet.extension, rtp::kTrackOrientationId);
+  if (value.size() != 1 && !is_keyframe) return;
+  const int rotation = value.size() == 1 ? 90 * (value[0] & 3) : 0;
+  if (std::exchange(rotation_, rotation) != rotation) new_rotation_ = rotation;
+}
+
+LossCount SendStream::handle_reception_report(const rtp::ReceptionReport& report) {
+  const auto previous = std::exchange(last_reception_report_, report);
+  if (!previous) {
+    upstream_gap_count_ = 0;
+    return {};
+  }
+  const auto packet_count = std::clamp<int32_t>(
+      static_cast<int32_t>(report.highest_sequence - previous->highest_sequence), 0, INT16_MAX);
+  const auto missing_count = std::clamp<int32_t>(
+      static_cast<int32_t>(report.lost_count - previous->lost_count), 0, packet_count);
+  const uint32_t gap_count = std::min<uint32_t>(upstream_gap_count_, missing_count);
+  upstream_gap_count_ -= gap_count;
+  return {packet_count - gap_count, missing_count - gap_count};
 }
 
 void SendStream::trim_history(TimePoint now) {

@@ -27,6 +27,8 @@ class SendStream {
   // Returns whether the sender should now be asked for a keyframe.
   bool send_packet(TimePoint now, const rtp::SourcePacket& source, const rtp::Codec& codec);
   void handle_gap(const Gap& gap) { translator_.handle_gap(gap); }
+  // Returns the loss on the link since the previous report.
+  LossCount handle_reception_report(const rtp::ReceptionReport& report);
   // Retransmits a video packet or, if it cannot, drops video up to the next keyframe.
   void repair_packet(TimePoint now, uint16_t sequence);
   // The same for the newest packet if its feedback is overdue: no later packet reveals its loss.
@@ -48,8 +50,11 @@ class SendStream {
   }
   // Returns the first reason why the browser cannot play the video once, or else an empty string.
   std::string take_decoding_problem() { return std::exchange(decoding_problem_, {}); }
-  // Whether either of the last two methods has a result.
-  bool has_notice() const { return sender_report_ || !decoding_problem_.empty(); }
+  // Returns each new clockwise rotation in degrees once, if the browser has not negotiated the
+  // orientation extension.
+  std::optional<int> take_rotation() { return std::exchange(new_rotation_, std::nullopt); }
+  // Whether any of the last three methods has a result.
+  bool has_notice() const { return sender_report_ || !decoding_problem_.empty() || new_rotation_; }
 
   uint32_t get_ssrc() const { return ssrc_; }
   // The layer that the browser gets.
@@ -81,6 +86,7 @@ class SendStream {
   void send_audio(TimePoint now, rtp::Packet& packet, const Payload& storage,
                   const PayloadFormat& format);
   void send_video(TimePoint now, SharedPacket packet, const PayloadFormat& format);
+  void update_rotation(const rtp::Packet& packet, bool is_keyframe);
   void trim_history(TimePoint now);
   // Returns false if the packet is beyond repair.
   bool retransmit_packet(TimePoint now, HistoryEntry& entry);
@@ -98,6 +104,7 @@ class SendStream {
   rtp::OutboundTranslator translator_;
   // The stream starts far from a wrap, which SRTP could not detect after a loss.
   std::optional<uint16_t> sequence_offset_;
+  uint16_t input_sequence_ = 0;
   uint16_t newest_sequence_ = 0;
   uint16_t rtx_sequence_ = 0;
   uint32_t timestamp_ = 0;
@@ -113,6 +120,12 @@ class SendStream {
   std::optional<rtp::H264Profile> profile_;
   bool has_decoding_problem_ = false;
   std::string decoding_problem_;
+  // Of the last frame.
+  int rotation_ = 0;
+  std::optional<int> new_rotation_;
+  std::optional<rtp::ReceptionReport> last_reception_report_;
+  // The sequence numbers that were missing before the gateway, and that no report has covered.
+  uint32_t upstream_gap_count_ = 0;
 
   // The track whose frame has not ended.
   std::optional<uint8_t> open_frame_track_id_;

@@ -8,7 +8,7 @@ namespace listcast::webrtc {
 ByteView SrtpTransport::unprotect_datagram(ByteView datagram, InboundBuffer& buffer) {
   size_t size = 0;
   if (srtp_ && datagram.size() <= buffer.size()) {
-    std::ranges::copy(datagram, buffer.begin());
+    ByteWriter(buffer).write_bytes(datagram);
     size = srtp_->unprotect_packet(MutableBytes(buffer).first(datagram.size()));
   }
   ++(size > 0 ? counters_.received_packet_count : counters_.invalid_srtp_count);

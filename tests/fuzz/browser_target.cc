@@ -23,7 +23,6 @@ void receive_datagrams(ByteView input) {
                                  [](const browser::ReceivedPacket&) {});
     rtp::RtcpWriter writer(1, "");
     split_parts(input, [&](ByteView part) {
-      if (rtp::parse_rtcp(part)) browser::find_bit_rate(part);
       if (const auto packet = rtp::parse_packet(part)) buffer.handle_packet(now, *packet);
       buffer.handle_timeout(now += part.size() * 1ms, 10ms, writer);
       check_property(buffer.get_next_deadline() > now, "nothing stays due");

@@ -142,6 +142,9 @@ TEST(JitterBufferTest, ReleasesEachTimelyPacketOnceAndInOrder) {
 
 TEST(FindBitRateTest, ReadsTheEstimateOfACompoundPacket) {
   rtp::RtcpWriter writer(1, "name");
+  const auto find_bit_rate = [](ByteView datagram) {
+    return rtp::parse_rtcp(datagram).value_or(rtp::RtcpContent{}).bit_rate;
+  };
   EXPECT_EQ(find_bit_rate(writer.add_picture_loss(2).get_datagram()), std::nullopt);
   EXPECT_EQ(find_bit_rate(writer.add_bit_rate(2, 1'600'000).get_datagram()), 1'600'000);
 }

@@ -92,6 +92,8 @@ class BrowserStub : public PeerConnection::Handler {
     decoding_problems.push_back(cause);
   }
 
+  void handle_rotation(SourceId, int degrees) override { rotations.push_back(degrees); }
+
   void store_batch(ByteView batch, size_t datagram_size) {
     ++batch_count;
     for (ByteReader reader(batch); reader.get_remaining_size() > 0;) {
@@ -112,6 +114,7 @@ class BrowserStub : public PeerConnection::Handler {
   PeerConnection connection{{}, std::bind_front(&BrowserStub::store_batch, this), *this, counters};
   std::vector<Bytes> track_payloads;
   size_t batch_count = 0;
+  std::vector<int> rotations;
   size_t last_layer = 0;
   std::vector<std::string> decoding_problems;
   Duration read_delay{};

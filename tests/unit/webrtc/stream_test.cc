@@ -26,7 +26,9 @@ class StreamTest : public ::testing::Test {
       downlink_.handle_timeout(now_);
       rtp::RtcpWriter writer(1, "");
       receiver_.handle_timeout(now_, writer);
-      if (now_.time_since_epoch() % 50ms == 0ms)
+      if (!has_transport_feedback_ && now_.time_since_epoch() % 1s == 0ms)
+        receiver_.add_reception_report(now_, writer);
+      if (has_transport_feedback_ && now_.time_since_epoch() % 50ms == 0ms)
         writer.add_transport_feedback(0, arrivals_.take_feedback());
       events_.emplace(now_ + kDelay, [this, writer] { handle_feedback(writer.get_datagram()); });
     }
@@ -65,6 +67,8 @@ class StreamTest : public ::testing::Test {
     const rtp::RtcpContent content = rtp::parse_rtcp(datagram).value_or(rtp::RtcpContent{});
     for (const auto& feedback : content.transport_feedback)
       downlink_.handle_feedback(now_, feedback);
+    for (const rtp::ReceptionReport& report : content.reception_reports)
+      downlink_.handle_report(now_, sender_.handle_reception_report(report));
     for (const auto& missing : content.missing_packets) sender_.repair_packet(now_, missing.second);
     needs_keyframe_ |= !content.keyframe_request_ssrcs.empty();
   }
@@ -95,6 +99,7 @@ class StreamTest : public ::testing::Test {
   ArrivalLog arrivals_;
   SeededRandom random_{1};
   int upstream_loss_percent_ = 0;
+  bool has_transport_feedback_ = true;
   bool needs_keyframe_ = false;
   uint16_t sequence_ = 65000;
   uint32_t timestamp_ = 0;
@@ -126,6 +131,54 @@ TEST_F(StreamTest, NarrowLinkIsMeasuredAndDropsWholeFramesUntilItWidens) {
   link_.set_rate(now_, 50e6);
   run_for(20s);
   EXPECT_GT(downlink_.get_capacity().value_or(50e6), 2e6);
+}
+
+// The feedback of the clean period does not reach the controller.
+TEST_F(StreamTest, LinkThatNarrowsAfterACleanPeriodIsMeasuredAtOnce) {
+  downlink_.set_demand({1.5e6, true});
+  for (const Duration clean_duration : {7s, 9s, 41s}) {
+    link_.set_rate(now_, 50e6);
+    while (downlink_.get_capacity()) run_for(1s);
+    run_for(clean_duration);
+    link_.set_rate(now_, 800e3);
+    run_for(500ms);
+    EXPECT_NEAR(downlink_.get_capacity().value_or(0), 750e3, 150e3);
+    downlink_.set_demand({1.5e6, false});
+  }
+}
+
+TEST_F(StreamTest, ReceiverReportsMeasureANarrowLinkButNotRandomOrUpstreamLoss) {
+  has_transport_feedback_ = false;
+  link_.set_loss(4);
+  run_for(20s);
+  const LossCount loss = downlink_.get_loss();
+  EXPECT_NEAR(1.0 * loss.lost_count / loss.packet_count, 0.04, 0.015);
+  link_.set_loss(0);
+  upstream_loss_percent_ = 20;
+  run_for(20s);
+  EXPECT_FALSE(downlink_.get_capacity());
+
+  upstream_loss_percent_ = 0;
+  run_for(5s);
+  link_.set_rate(now_, 700e3);
+  run_for(8s);
+  EXPECT_NEAR(downlink_.get_capacity().value_or(0), 550e3, 150e3);
+  link_.set_rate(now_, 50e6);
+  run_for(40s);
+  EXPECT_GT(downlink_.get_capacity().value_or(50e6), 2e6);
+}
+
+TEST(ReportEstimatorTest, OnlyADecreaseOfTheReceiversEstimateSetsALimit) {
+  ReportEstimator estimator;
+  TimePoint now{1h};
+  for (const double estimate : {300e3, 500e3, 3e6, 2.5e6}) {
+    estimator.add_sent_bytes(125'000);
+    estimator.handle_report(now += 1s, {.packet_count = 100});
+    estimator.handle_receiver_estimate(now, estimate);
+    EXPECT_FALSE(estimator.get_rate());
+  }
+  estimator.handle_receiver_estimate(now, 600e3);
+  EXPECT_EQ(estimator.get_rate(), 600e3);
 }
 
 TEST_F(StreamTest, UpstreamLossIsNoCongestionButANarrowLinkStillIs) {

@@ -121,6 +121,26 @@ TEST(VideoFormatTest, ExtensionsTravelFromEndToEndUnderEachSidesIds) {
   }
 }
 
+TEST(VideoFormatTest, ReceiverWithoutTheOrientationExtensionLearnsEachRotation) {
+  for (const uint8_t orientation_id : {0, 5}) {
+    VideoReceiver receiver(make_offer({{&vp8, 96}}, {.mid = 1, .orientation = orientation_id}));
+    const std::pair<Bytes, bool> frames[] = {
+        {{1}, true}, {{}, false}, {{1}, false}, {{3}, false}, {{}, true}};
+    for (uint16_t sequence = 0; const auto& [orientation, is_keyframe] : frames) {
+      rtp::ExtensionWriter extension;
+      extension.add_element(rtp::kTrackOrientationId, orientation);
+      receiver.deliver_packet(
+          vp8,
+          rtp::encode_packet(
+              {true, 96, ++sequence, 0, 1, {}, extension.get_extension(), make_vp8_keyframe(9)}),
+          is_keyframe);
+    }
+    const std::vector<int> expected =
+        orientation_id == 0 ? std::vector{90, 270, 0} : std::vector<int>{};
+    EXPECT_EQ(receiver.rotations, expected);
+  }
+}
+
 TEST(VideoFormatTest, LayersAscendBySizeWhateverTheOrderOfRidsAndOfFirstKeyframes) {
   const Offer offer = make_offer({{&vp8, 96}}, {.mid = 1, .rid = 2}, {"0", "1", "2"});
   std::array<size_t, 3> expected_layers = {0, 1, 2};
