@@ -308,6 +308,12 @@ ClientStatistics ClientCore::get_statistics() const {
   return statistics;
 }
 
+std::vector<LocalStream> ClientCore::list_local_streams(TimePoint now) const {
+  const MediaSession* media_session = implementation_->find_media_session();
+  return media_session != nullptr ? media_session->list_local_streams(now)
+                                  : std::vector<LocalStream>{};
+}
+
 void dispatch_events(ClientCore& core, Listener& listener) {
   while (const std::optional<Event> event = core.poll_event()) dispatch_event(*event, listener);
 }

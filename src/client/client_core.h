@@ -16,6 +16,7 @@
 #include "base/socket_address.h"
 #include "base/time.h"
 #include "client/common/event.h"
+#include "client/common/local_stream.h"
 #include "listcast/types.h"
 #include "membership/roster.h"
 
@@ -210,6 +211,7 @@ class ClientCore {
   // Whether the primary relay reports that it is cut off from the overlay.
   bool is_primary_isolated() const;
   ClientStatistics get_statistics() const;
+  std::vector<LocalStream> list_local_streams(TimePoint now) const;
 
  private:
   class Implementation;

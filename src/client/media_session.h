@@ -111,6 +111,9 @@ class MediaSession final : private TransportMember, private link::EndpointHandle
   // Sets the fields that describe the current state and are not counted in place.
   void fill_statistics(ClientStatistics& statistics) const;
   RelaySelection get_relays() const;
+  std::vector<LocalStream> list_local_streams(TimePoint now) const {
+    return sender_.list_local_streams(now);
+  }
   bool expects_relay_loss(TimePoint now) const { return attachments_.expects_relay_loss(now); }
   bool is_primary_isolated() const {
     return attachments_.get_primary().get_service() == Service::kIsolated;

@@ -223,7 +223,8 @@ BrowserSample BrowserSession::take_sample(TimePoint now) {
       .congestion_drop_count = downlink.get_drop_counts().congestion_count,
       .overload_drop_count = downlink.get_drop_counts().overload_count + client_->get_drop_count(),
       .round_trip_time = downlink.get_round_trip_time(),
-      .silence = connection.is_connected() ? now - ice.get_receive_time() : 0s};
+      .silence = connection.is_connected() ? now - ice.get_receive_time() : 0s,
+      .streams = core.list_local_streams(now)};
 }
 
 TimePoint BrowserSession::handle_timeout(TimePoint now) {

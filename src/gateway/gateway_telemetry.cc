@@ -132,7 +132,8 @@ std::vector<BrowserHops> GatewayTelemetry::list_hops(TimePoint now, CallId call)
                                .count = meter.get_inbound().raw.get_sum(now),
                                .delay = meter.get_rtt() / 2},
                     .gateway = {.count = attribution_.get_relay_loss()},
-                    .downlink = attribution_.measure_downlink(now, member)});
+                    .downlink = attribution_.measure_downlink(now, member),
+                    .streams = entry->second.sample.streams});
   }
   return hops;
 }

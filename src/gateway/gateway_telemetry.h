@@ -5,6 +5,7 @@
 #include <mutex>
 #include <span>
 
+#include "client/common/local_stream.h"
 #include "telemetry/attribution.h"
 #include "webrtc/counters.h"
 
@@ -25,6 +26,7 @@ struct BrowserSample {
   Duration round_trip_time{};
   // Since the browser's last authentic datagram.
   Duration silence{};
+  std::vector<client::LocalStream> streams;
 };
 
 // What a gateway measured for all its browsers. The drop counts of its interfaces and `max_delay`
@@ -54,6 +56,7 @@ struct BrowserHops {
   telemetry::HopMeasurement uplink;
   telemetry::HopMeasurement gateway;
   telemetry::HopMeasurement downlink;
+  std::vector<client::LocalStream> streams;
 };
 
 // Judges a gateway and its browsers' home links, by the rules of a relay: in its verdicts, the

@@ -18,6 +18,18 @@ using nlohmann::json;
 // As long as a monitor waits for a stalled relay.
 constexpr Duration kStallTimeout = 2s;
 
+json format_streams(TimePoint now, std::span<const client::LocalStream> streams) {
+  json rows = json::array();
+  for (const client::LocalStream& stream : streams) {
+    rows.push_back({{"track", stream.track_id},
+                    {"kind", stream.kind == TrackKind::kVideo ? "video" : "audio"},
+                    {"age_s", (now - stream.send_time) / 1ms / 1000.0},
+                    {"receivers", stream.receivers},
+                    {"local_receivers", stream.local_receivers}});
+  }
+  return rows;
+}
+
 class TelemetryApi {
  public:
   TelemetryApi(const GatewayTelemetry& telemetry, std::function<GatewayStatus()> get_status)
@@ -65,7 +77,8 @@ class TelemetryApi {
       browsers.push_back({{"member", to_integer(hops.uplink.hop.peer.member)},
                           {"uplink", format.format_measurement(hops.uplink)},
                           {"gateway", format.format_measurement(hops.gateway)},
-                          {"downlink", format.format_measurement(hops.downlink)}});
+                          {"downlink", format.format_measurement(hops.downlink)},
+                          {"streams", format_streams(io::read_clock(), hops.streams)}});
     }
     return {{"browsers", std::move(browsers)}};
   }

@@ -151,6 +151,13 @@ std::map<std::string, std::future<json>> request_browsers(const ClusterAccess& a
   return responses;
 }
 
+void update_path_loss(json& flow) {
+  double delivery_ratio = 1;
+  for (const json& hop : flow.at("hops"))
+    delivery_ratio *= 1 - hop.at("loss_percent").get<double>() / 100;
+  flow["loss_percent"] = telemetry::to_percent(1 - delivery_ratio);
+}
+
 // Continues the path of `flow` from the member's relay through its gateway to its browser.
 void add_browser_hops(const json& browser, bool is_sender, json& flow) {
   auto& hops = flow.at("hops").get_ref<json::array_t&>();
@@ -161,9 +168,41 @@ void add_browser_hops(const json& browser, bool is_sender, json& flow) {
   } else {
     hops.insert(hops.end(), {browser["gateway"], browser.at("downlink")});
   }
-  double delivery_ratio = 1;
-  for (const json& hop : hops) delivery_ratio *= 1 - hop.at("loss_percent").get<double>() / 100;
-  flow["loss_percent"] = telemetry::to_percent(1 - delivery_ratio);
+  update_path_loss(flow);
+}
+
+// No relay sees the packets between two browsers of one gateway, so it lists their streams itself.
+void add_local_flows(const std::map<json, json>& browsers, const json& sender, const json& call_id,
+                     json& flows, CallObservations& observations) {
+  for (json stream : sender.value("streams", json::array())) {
+    stream["sender"] = sender.at("member");
+    const auto is_same_stream = [&](const json& other) {
+      return other.at("sender") == stream["sender"] && other.at("track") == stream.at("track");
+    };
+    for (const json& member : stream.at("local_receivers")) {
+      const auto receiver = browsers.find(member);
+      // It may have just moved.
+      if (receiver == browsers.end() ||
+          receiver->second.at("gateway").at("hop") != sender.at("gateway").at("hop")) {
+        continue;
+      }
+      std::erase_if(flows.get_ref<json::array_t&>(), [&](const json& flow) {
+        return is_same_stream(flow) && flow.at("receiver") == member;
+      });
+      flows.push_back(
+          {{"call_id", call_id},
+           {"sender", stream["sender"]},
+           {"track", stream["track"]},
+           {"receiver", member},
+           {"local", true},
+           {"age_s", stream.at("age_s")},
+           {"residual_loss_percent", 0.0},
+           {"hops", {sender.at("uplink"), sender["gateway"], receiver->second.at("downlink")}}});
+      update_path_loss(flows.back());
+    }
+    std::erase_if(observations.streams.get_ref<json::array_t&>(), is_same_stream);
+    observations.streams.push_back(std::move(stream));
+  }
 }
 
 // The relays of a silent receiver pass its packets to each other and back.
@@ -194,8 +233,8 @@ void mark_silent_hops(json& flow) {
 }
 
 // Returns the gateways' errors by name.
-json add_browsers(std::map<std::string, std::future<json>>& responses, json& flows,
-                  CallObservations& observations) {
+json add_browsers(std::map<std::string, std::future<json>>& responses, const json& roster,
+                  json& flows, CallObservations& observations) {
   // After a failover, the old gateway may still hold a silent connection.
   const auto count_packets = [](const json& browser) {
     return browser.is_null() ? 0
@@ -208,6 +247,10 @@ json add_browsers(std::map<std::string, std::future<json>>& responses, json& flo
     try {
       const json body = response.get();
       for (const json& browser : body.at("browsers")) {
+        const json& members = roster.at("members");
+        if (std::ranges::count(members, browser.at("member"),
+                               [](const json& member) { return member.at("id"); }) == 0)
+          continue;
         json& busiest = browsers[browser.at("member")];
         if (count_packets(browser) >= count_packets(busiest)) busiest = browser;
       }
@@ -226,6 +269,8 @@ json add_browsers(std::map<std::string, std::future<json>>& responses, json& flo
       if (browser != browsers.end()) add_browser_hops(browser->second, is_sender, flow);
     }
   }
+  for (const auto& [member, browser] : browsers)
+    add_local_flows(browsers, browser, roster.at("call_id"), flows, observations);
   return errors;
 }
 
@@ -256,7 +301,7 @@ json trace_call(const ClusterAccess& access, const std::string& call_name,
   }
   auto browser_responses = request_browsers(access, roster, flows);
   CallObservations observations = reader.list_observations();
-  json gateway_errors = add_browsers(browser_responses, flows, observations);
+  json gateway_errors = add_browsers(browser_responses, roster, flows, observations);
   json trace = {{"call", roster},
                 {"flows", std::move(flows)},
                 {"has_telemetry", access.config.relay.telemetry},

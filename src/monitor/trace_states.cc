@@ -97,6 +97,9 @@ class StreamLister {
 
   // `flow` may be null.
   const char* get_receiver_state(const json& stream, uint32_t receiver, const json* flow) const {
+    if (flow != nullptr && flow->contains("local") &&
+        flow->at("hops").back().value("responsive", true))
+      return "traced";
     if (states_.at(receiver) == "unreachable") return "unreachable";
     const bool is_sent = stream.contains("receivers") && is_current(stream);
     if (is_sent && !lists_receiver(stream, receiver)) {
@@ -160,6 +163,8 @@ void add_trace_states(const CallObservations& observations, const IdentityMap& i
   trace["streams"] = StreamLister(identities, states, flows).list_streams(observations.streams);
   trace["members"] = std::move(members);
   for (json& flow : flows) {
+    // Its hops have their own state, and it needs no relay.
+    if (flow.contains("local")) continue;
     json& hops = flow.at("hops");
     if (states.at(flow.at("sender")) == "unreachable") hops.front()["responsive"] = false;
     if (states.at(flow.at("receiver")) == "unreachable") hops.back()["responsive"] = false;

@@ -143,6 +143,20 @@ def test_each_lossy_link_of_a_browser_is_named(
             wait_until(lambda: BOB_GATEWAY in read_text(dashboard, ".tree"))
 
 
+def test_trace_of_two_browsers_on_one_gateway_has_no_relay(
+    make_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = make_cluster(site_count=1, relays_per_site=1, replica_count=1, gateways_per_site=1)
+    with run_call(cluster, "site-0"):
+        wait_until(lambda: len(trace_flows(cluster)) == 2)
+        trace = cluster.run_json("trace", CALL, "ann", "bob")
+    assert {tuple(describe_hop(row["hop"]) for row in flow["hops"]) for flow in trace["flows"]} == {
+        (f"uplink ann {ANN_GATEWAY}", f"gateway {ANN_GATEWAY}", f"downlink bob {ANN_GATEWAY}")}
+    assert {stream["kind"] for stream in trace["streams"]
+            if stream["receivers"][0]["state"] == "traced"} == {"audio", "video"}
+    assert {member["state"] for member in trace["members"]} == {"sending"}
+
+
 def test_relay_names_no_home_link_for_a_gateways_link(
     namespace: NetworkNamespace, make_cluster: Callable[..., Cluster]
 ) -> None:

@@ -1,5 +1,6 @@
 #include "client/send/media_sender.h"
 
+#include "telemetry/loss_window.h"
 #include "telemetry/probe.h"
 
 namespace listcast::client {
@@ -107,6 +108,23 @@ uint32_t MediaSender::get_announced_kbps(TimePoint now, uint8_t track_id) const 
   const double slide_kbps =
       now - 2 * interval < start_time ? 8.0 * size / to_milliseconds(interval) : 0;
   return std::max(slide_kbps, std::min<double>(kbps, kMaxStaticKbps));
+}
+
+std::vector<LocalStream> MediaSender::list_local_streams(TimePoint now) const {
+  std::vector<LocalStream> streams;
+  if (router_.get_local_peers() == 0) return streams;
+  for (uint8_t id = 0; id < tracks_.size(); ++id) {
+    const Track& track = tracks_[id];
+    if (track.last_send_time <= now - telemetry::kWindowSeconds * 1s) continue;
+    LocalStream& stream = streams.emplace_back(
+        id, is_video_track(id) ? TrackKind::kVideo : TrackKind::kAudio, track.last_send_time);
+    for_each_slot(track.listed, [&](size_t slot) {
+      const Peer& peer = peers_.get_peer(slot);
+      stream.receivers.push_back(to_integer(peer.member.id));
+      if (peer.local_member != nullptr) stream.local_receivers.push_back(stream.receivers.back());
+    });
+  }
+  return streams;
 }
 
 void MediaSender::activate_track(TimePoint now, uint8_t track_id) {

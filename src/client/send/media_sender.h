@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/common/event_queue.h"
+#include "client/common/local_stream.h"
 #include "client/common/track_catalog.h"
 #include "client/paths/router.h"
 #include "client/rate/rate_controller.h"
@@ -103,6 +104,7 @@ class MediaSender {
   bool is_static_video(TimePoint now, uint8_t track_id) const;
   // The rate that receivers budget for the track, or 0 if it is not measured yet.
   uint32_t get_announced_kbps(TimePoint now, uint8_t track_id) const;
+  std::vector<LocalStream> list_local_streams(TimePoint now) const;
   // Makes a track active ahead of its first packet, so that it gets receivers. The other layers of
   // a paused source resume with it.
   void activate_track(TimePoint now, uint8_t track_id);
