@@ -3,6 +3,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
+
 #include "link/format.h"
 
 namespace listcast::link {
@@ -34,6 +36,13 @@ struct Acknowledgement {
       if (counter >= range.begin) return counter >= range.end;
     }
     return true;
+  }
+  // Whether all counters in [first, limit) were received.
+  bool are_received(uint64_t first, uint64_t limit) const {
+    return first >= begin && limit <= end &&
+           std::ranges::none_of(lost_ranges, [&](const Range& range) {
+             return range.begin < limit && first < range.end;
+           });
   }
 };
 

@@ -86,7 +86,7 @@ void Endpoint::transfer_sessions(TimePoint now, const std::bitset<256>& slots, E
     }
     if (std::erase(initiated_sessions_, &session) > 0)
       target.initiated_sessions_.push_back(&session);
-    session.copy_payloads();
+    session.copy_payloads(now);
     session.endpoint_ = &target;
     session.update_timer(now);
   }
@@ -163,10 +163,10 @@ void Endpoint::handle_timeout(TimePoint now) {
   measure_local_delay(now, 0ns);
   if (timers_.get_earliest_deadline() <= now) {
     prefetch_due_sessions(now);
-    timers_.get_earliest_item().prefetch_for_flush();
+    timers_.get_earliest_item().prefetch_for_flush(now);
   }
   while (timers_.get_earliest_deadline() <= now) {
-    if (const Session* next = timers_.find_second_due_item(now)) next->prefetch_for_flush();
+    if (const Session* next = timers_.find_second_due_item(now)) next->prefetch_for_flush(now);
     timers_.get_earliest_item().handle_timeout(now);
   }
   closed_sessions_.clear();

@@ -33,48 +33,54 @@ void Packetizer::add_frame(FrameType type, ByteView body) {
   append_frame(type, body.size()).write_bytes(body);
 }
 
-void Packetizer::add_fragment(Fragment& fragment, RepairBuffer& repair_buffer) {
-  constexpr size_t kRecordOverhead = kFrameHeaderSize + sizeof(RecordHeader);
-  constexpr size_t kFragmentOverhead = kRecordOverhead + sizeof(FragmentHeader);
-  const uint32_t record_id =
-      fragment.loss_count == 0 ? state_->next_record_id++ : fragment.record_id;
-  const TimePoint expiry_time = fragment.reliability == Reliability::kRetransmit
-                                    ? std::min(fragment.expiry_time, now_ + kMaxRepairAge)
-                                    : kNever;
-  const Payload payload = std::move(fragment.record);
-  const ByteView record = payload.get_bytes();
-  size_t offset = fragment.offset;
-  const size_t end = offset + fragment.size;
-  Fragment* open_part = nullptr;
+inline void Packetizer::add_record_frames(RecordHeader header, Reliability reliability,
+                                          ByteView record, size_t offset, size_t end,
+                                          const auto& handle_part) {
   do {
-    if (get_free_size() <= kFragmentOverhead) open_datagram();
-    const size_t free_size = get_free_size();
-    const bool is_whole = end - offset == record.size() && kRecordOverhead + end <= free_size;
-    const size_t size = is_whole ? end : std::min(end - offset, free_size - kFragmentOverhead);
-    ByteWriter writer =
-        append_frame(encode_record_frame_type(fragment.reliability, is_whole),
-                     (is_whole ? kRecordOverhead : kFragmentOverhead) - kFrameHeaderSize + size);
-    writer.write(RecordHeader{fragment.type, record_id % (1 << kCounterBits)});
-    if (!is_whole)
+    if (is_datagram_full(get_free_size())) open_datagram();
+    const RecordPart part = cut_record(record.size(), offset, end, get_free_size());
+    ByteWriter writer = append_frame(encode_record_frame_type(reliability, part.is_whole),
+                                     part.get_frame_size() - kFrameHeaderSize);
+    writer.write(header);
+    if (!part.is_whole) {
       writer.write(
           FragmentHeader{static_cast<uint16_t>(record.size()), static_cast<uint16_t>(offset)});
-    writer.write_bytes(record.subspan(offset, size));
-    if (open_part != nullptr) {
-      repair_buffer.extend_fragment(*std::exchange(open_part, nullptr), size);
-    } else if (fragment.reliability != Reliability::kUnreliable) {
-      Fragment& part = repair_buffer.add_fragment(now_, size, fragment.loss_count);
-      open_part = &part;
-      std::construct_at(&part.record, payload);
-      part.expiry_time = expiry_time;
-      part.counter = state_->next_counter;
-      part.record_id = record_id;
-      part.offset = offset;
-      part.type = fragment.type;
-      part.reliability = fragment.reliability;
-      part.is_priority = fragment.is_priority;
     }
-    offset += size;
+    writer.write_bytes(record.subspan(offset, part.size));
+    handle_part(part);
+    offset += part.size;
   } while (offset < end);
+}
+
+void Packetizer::add_fragment(Fragment& fragment, RepairBuffer& repair_buffer) {
+  if (fragment.loss_count == 0) fragment.record_id = state_->next_record_id++;
+  Fragment* open_part = nullptr;
+  add_record_frames({fragment.type, fragment.record_id}, fragment.reliability,
+                    fragment.record.get_bytes(), fragment.offset, fragment.offset + fragment.size,
+                    [&](const RecordPart& part) {
+                      if (fragment.reliability == Reliability::kUnreliable) return;
+                      repair_buffer.add_part(now_, fragment, part, state_->next_counter, open_part);
+                    });
+  fragment.record = {};
+}
+
+void Packetizer::add_log_records(const LogReader& reader, RepairBuffer& repair_buffer) {
+  if (is_datagram_full(get_free_size())) open_datagram();
+  LogBatch batch{.time = now_,
+                 .range = reader.take_unsent_range(),
+                 .first_counter = static_cast<uint32_t>(state_->next_counter),
+                 .first_record_id = state_->next_record_id,
+                 .first_free_size = static_cast<uint16_t>(get_free_size()),
+                 .empty_free_size = static_cast<uint16_t>(max_datagram_size_ - kDatagramOverhead)};
+  reader.visit_entries(batch.range, [&](const PacketLog::Entry& entry) {
+    add_record_frames({entry.type, state_->next_record_id++ % (1 << kCounterBits)},
+                      Reliability::kRetransmit, entry.record.get_bytes(), 0, entry.size,
+                      [](const RecordPart&) {});
+    batch.record_byte_count += entry.size;
+  });
+  batch.last_counter = state_->next_counter;
+  batch.record_count = state_->next_record_id - batch.first_record_id;
+  repair_buffer.add_batch(reader, batch);
 }
 
 void Packetizer::add_padding(size_t wire_size) {

@@ -31,6 +31,8 @@ class Packetizer {
   // Writes `fragment` and takes its record. Adds its parts to `repair_buffer` unless it is
   // unreliable.
   void add_fragment(Fragment& fragment, RepairBuffer& repair_buffer);
+  // Writes the unsent records of `reader`, which has some, and adds their batch to `repair_buffer`.
+  void add_log_records(const LogReader& reader, RepairBuffer& repair_buffer);
   // Fills datagrams until get_wire_size() exceeds `wire_size`.
   void add_padding(size_t wire_size);
   // Sends the rest. `has_successor` announces that the pacer releases another datagram soon.
@@ -48,6 +50,9 @@ class Packetizer {
   }
   // Returns a writer for the body of a new frame, which fits in the open datagram.
   ByteWriter append_frame(FrameType type, size_t body_size);
+  // Writes bytes [offset, end) of `record`, and calls `handle_part` after each frame.
+  void add_record_frames(RecordHeader header, Reliability reliability, ByteView record,
+                         size_t offset, size_t end, const auto& handle_part);
   void fill_datagram();
   void open_datagram();
   void close_datagram(bool has_successor);

@@ -22,11 +22,12 @@ void Session::prefetch_for_enqueue() const {
   prefetch_members_before(*this, epoch_);
 }
 
-void Session::prefetch_for_flush() const {
+void Session::prefetch_for_flush(TimePoint now) const {
   if (!epoch_) return;
   epoch_->send.cipher.prefetch_key();
   epoch_->repair_buffer.prefetch_free_entries(queue_.get_record_count());
   queue_.prefetch_records();
+  if (log_deadline_ != kNever) log_reader_.prefetch_unsent_records(now);
 }
 
 void Endpoint::prefetch_senders(std::span<const ReceivedBatch> batches) {
@@ -65,6 +66,10 @@ void Endpoint::prefetch_due_sessions(TimePoint now) const {
       prefetch_members_before(*session.epoch_, session.epoch_->arrivals);
     }
     session.queue_.prefetch_entries();
+    if (session.log_deadline_ != kNever) session.log_reader_.prefetch_log();
+  });
+  timers_.visit_due_items(now, [](const Session& session) {
+    if (session.log_deadline_ != kNever) session.log_reader_.prefetch_unsent_entries();
   });
 }
 

@@ -40,6 +40,17 @@ class RingBuffer {
     return item;
   }
 
+  // Moves the items from `middle_index` on before those from `first_index` on.
+  void rotate_items(size_t first_index, size_t middle_index) {
+    if (first_index == middle_index) return;
+    const auto reverse_items = [&](size_t begin, size_t end) {
+      for (; begin + 1 < end; ++begin) std::swap((*this)[begin], (*this)[--end]);
+    };
+    reverse_items(first_index, middle_index);
+    reverse_items(middle_index, size_);
+    reverse_items(first_index, size_);
+  }
+
   // Starts loading the storage of `count` items from `index`, which may exceed the size.
   void prefetch_items(size_t index, size_t count) const {
     count = std::min<size_t>(count, capacity_);

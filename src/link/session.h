@@ -155,6 +155,7 @@ class Session {
 
  private:
   friend class Endpoint;
+  friend class PacketLog;
   friend class TimerHeap<Session>;
 
   enum class State : uint8_t {
@@ -279,10 +280,24 @@ class Session {
   void send_mtu_probes(TimePoint now);
   Packetizer& begin_batch(TimePoint now, const SocketAddress& destination);
   void finish_batch(TimePoint now, Packetizer& packetizer, bool has_successor);
-  void copy_payloads();
+  void copy_payloads(TimePoint now);
+  void note_media(TimePoint now);
+  void note_media_size(TimePoint now, bool is_priority, size_t size);
+
+  // session_log.cc
+  bool accepts_largest_record() const;
+  // Whether a flush would write all waiting records.
+  bool can_send_log_records() const;
+  bool try_schedule_log_flush(TimePoint now, TimePoint deadline);
+  // Returns whether this flush can write the unsent records straight from the log.
+  bool prepare_log_records(TimePoint now);
+  // Moves the unsent records from the log to the queue.
+  void queue_log_records(TimePoint now);
+  // Also turns the unacknowledged ones into fragments, so that the session needs no log entry.
+  void take_log_records(TimePoint now);
 
   // prefetch.cc
-  void prefetch_for_flush() const;
+  void prefetch_for_flush(TimePoint now) const;
 
   // send_record uses only the members before epoch_.
   Endpoint* endpoint_;
@@ -305,6 +320,9 @@ class Session {
   TimePoint last_media_time_ = TimePoint::min();
   // kNever without a capacity probe.
   TimePoint padding_end_ = kNever;
+  // kNever without unsent records in the log.
+  TimePoint log_deadline_ = kNever;
+  LogReader log_reader_;
   std::unique_ptr<Pacer> pacer_;
   SendQueue queue_;
   Liveness liveness_;

@@ -81,6 +81,7 @@ void Session::begin_epoch(const HandshakeResult& result) {
   const DataHeader header{encode_first_byte(endpoint_->options_.channel, DatagramType::kData), 0,
                           result.peer_session_id};
   const EndpointOptions& options = endpoint_->options_;
+  take_log_records(endpoint_->arrival_time_);
   is_shared_ = permits_sharing_ && result.peer_parameters.is_shared;
   // One gap per datagram of a full queue.
   const size_t max_gap_count = options.max_queue_size / PathMtu::kBaseMtu;

@@ -9,6 +9,7 @@ namespace listcast::link {
 
 bool Session::send_record(TimePoint now, uint8_t type, ByteView header, const Payload& payload,
                           const SendOptions& options) {
+  queue_log_records(now);
   const size_t size = header.size() + payload.get_bytes().size();
   // The last eighth of the queue is reserved for priority records.
   size_t max_queue_size = endpoint_->options_.max_queue_size;
@@ -36,19 +37,27 @@ bool Session::send_record(TimePoint now, uint8_t type, ByteView header, const Pa
   queue_.push_record(now, type, header.empty() ? payload : Payload(header, payload.get_bytes()),
                      options);
   if (options.is_media) {
-    last_media_time_ = now;
-    // Audio gains nothing from larger datagrams. After a failure, searches on dead standbys would
-    // fill a slow uplink.
-    if (discovers_mtu_ && (!options.is_priority || size > PathMtu::kBaseMtu) &&
-        now - kMaxFeedbackInterval <= get_last_receive_time()) {
-      path_mtu_.handle_media(now);
-    }
-    if (liveness_.mark_active(now)) send_feedback(now);
+    note_media(now);
+    note_media_size(now, options.is_priority, size);
   } else if (options.probes_peer && !is_active(now)) {
     begin_probe(now, /*is_urgent=*/false);
   }
   if (std::max(now, options.deadline) < previous_deadline) schedule_flush(now);
   return true;
+}
+
+void Session::note_media(TimePoint now) {
+  last_media_time_ = now;
+  if (liveness_.mark_active(now)) send_feedback(now);
+}
+
+// Audio gains nothing from larger datagrams. After a failure, searches on dead standbys would fill
+// a slow uplink.
+void Session::note_media_size(TimePoint now, bool is_priority, size_t size) {
+  if (discovers_mtu_ && (!is_priority || size > PathMtu::kBaseMtu) &&
+      now - kMaxFeedbackInterval <= get_last_receive_time()) {
+    path_mtu_.handle_media(now);
+  }
 }
 
 bool Session::send_record(TimePoint now, uint8_t type, ByteView record) {
@@ -57,6 +66,7 @@ bool Session::send_record(TimePoint now, uint8_t type, ByteView record) {
 
 void Session::expire_bulk_records(TimePoint now) {
   if (!is_established()) return;
+  take_log_records(now);
   const auto expire_fragment = [&](Fragment& fragment) {
     if (fragment.is_priority || fragment.reliability == Reliability::kLatestValue) return;
     fragment.expiry_time = std::min(fragment.expiry_time, now);
@@ -67,6 +77,7 @@ void Session::expire_bulk_records(TimePoint now) {
 }
 
 void Session::set_pacing_rate(TimePoint now, double bits_per_second, Duration burst_duration) {
+  queue_log_records(now);
   if (!pacer_) pacer_ = std::make_unique<Pacer>();
   pacer_->set_rate(now, bits_per_second, burst_duration);
   if (is_established()) schedule_flush(now);
@@ -135,12 +146,13 @@ TimePoint Session::get_flush_time() const {
     }
     bulk_time = std::min({bulk_time, queue_.get_bulk_expiry_time(), padding_end_});
   }
-  return std::min(queue_.get_priority_deadline(), bulk_time);
+  return std::min({queue_.get_priority_deadline(), bulk_time, log_deadline_});
 }
 
 void Session::flush(TimePoint now, std::vector<Fragment>& expired) {
   Pacer& pacer = get_pacer();
   is_window_closed_ = !is_window_open(now);
+  if (log_deadline_ != kNever && !prepare_log_records(now)) queue_log_records(now);
   const bool is_due = now >= get_flush_time();
   const double allowance = pacer.get_allowance(now);
   const bool is_shared = &pacer == &endpoint_->pacer_ && pacer.is_limiting();
@@ -150,8 +162,8 @@ void Session::flush(TimePoint now, std::vector<Fragment>& expired) {
   const auto has_due_bulk = [&] {
     return !is_window_closed_ && (now >= queue_.get_bulk_deadline() || padding_end_ != kNever);
   };
-  const bool has_records =
-      now >= queue_.get_priority_deadline() || (is_due && may_send_bulk && has_due_bulk());
+  const bool has_records = now >= std::min(queue_.get_priority_deadline(), log_deadline_) ||
+                           (is_due && may_send_bulk && has_due_bulk());
   // A loss report is repeated with all records until the peer has acted on it.
   const bool has_feedback = liveness_.is_feedback_due(now, statistics_.smoothed_rtt, has_records) ||
                             now >= loss_report_time_ || (has_records && has_unconfirmed_loss_);
@@ -176,6 +188,8 @@ void Session::flush(TimePoint now, std::vector<Fragment>& expired) {
   const double limit =
       may_send_bulk ? allowance + static_cast<double>(packetizer.get_wire_size()) : -1;
   queue_.write_fragments(now, limit, packetizer, epoch_->repair_buffer, expired);
+  if (std::exchange(log_deadline_, kNever) != kNever)
+    packetizer.add_log_records(log_reader_, epoch_->repair_buffer);
   if (padding_end_ != kNever && may_send_bulk) {
     packetizer.add_padding(static_cast<size_t>(std::min<double>(limit, kMaxBatchSize)));
   }
@@ -189,6 +203,7 @@ void Session::flush(TimePoint now, std::vector<Fragment>& expired) {
 }
 
 void Session::flush_before_close(TimePoint now) {
+  take_log_records(now);
   std::vector<Fragment> expired;
   Packetizer& packetizer = begin_batch(now, peer_address_);
   queue_.write_fragments(now, get_pacer().get_allowance(now), packetizer, epoch_->repair_buffer,
@@ -308,6 +323,7 @@ void Session::report_expired(TimePoint now, std::span<const Fragment> expired) {
 std::vector<PendingRecord> Session::select_replay_records(TimePoint now) {
   std::vector<PendingRecord> records;
   if (!epoch_) return records;
+  take_log_records(now);
   absl::flat_hash_set<const uint8_t*> visited;
   const auto add_record = [&](const Fragment& fragment) {
     if (fragment.record && fragment.reliability == Reliability::kRetransmit &&
@@ -334,7 +350,8 @@ std::vector<PendingRecord> Session::select_replay_records(TimePoint now) {
   return records;
 }
 
-void Session::copy_payloads() {
+void Session::copy_payloads(TimePoint now) {
+  take_log_records(now);
   // The fragments of one record are adjacent, and keep sharing it.
   Payload original;
   Payload copy;

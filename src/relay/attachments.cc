@@ -67,7 +67,9 @@ void Attachments::handle_established(TimePoint now, link::Session& session) {
   }
   session.set_tag(attachments_.size());
   attachments_.push_back({telemetry::Hop::for_client(call, member), &session});
-  downlinks_[{call, member}].session = &session;
+  std::unique_ptr<CallDownlinks>& downlinks = calls_[call];
+  if (!downlinks) downlinks = std::make_unique<CallDownlinks>();
+  downlinks->add_downlink(member, session);
   set_ticket_expiry(attachments_.back(), expiry);
   set_move_target(now, attachments_.back(), media_handler_.find_move_target(now, call));
 }
@@ -111,8 +113,8 @@ bool Attachments::handle_denied_senders(const Attachment& attachment, ByteView r
   const auto denied = wire::parse_denied_senders(record);
   if (!denied) return false;
   auto& senders = find_downlink(attachment.hop.call, attachment.hop.member)->denied_senders;
-  senders.clear();
-  for (const MemberId member : denied->members) senders.try_emplace(member);
+  senders = denied->members.empty() ? nullptr : std::make_unique<std::map<MemberId, TimePoint>>();
+  for (const MemberId member : denied->members) senders->try_emplace(member);
   return true;
 }
 
@@ -206,25 +208,27 @@ void Attachments::handle_record_expired(TimePoint now, link::Session& session, u
     session.expire_bulk_records(now);
 }
 
-void Attachments::handle_closed(TimePoint /*now*/, link::Session& session) {
-  remove_attachment(session);
+void Attachments::handle_closed(TimePoint now, link::Session& session) {
+  remove_attachment(now, session);
 }
 
 void Attachments::handle_peer_migration(TimePoint now, link::Session& session) {
   send_status(now, attachments_[session.get_tag()]);
 }
 
-void Attachments::remove_attachment(const link::Session& session) {
+void Attachments::remove_attachment(TimePoint now, const link::Session& session) {
   Attachment& attachment = attachments_[session.get_tag()];
   telemetry_.remove_link(attachment.hop);
-  downlinks_.erase({attachment.hop.call, attachment.hop.member});
+  const auto call = calls_.find(attachment.hop.call);
+  call->second->remove_downlink(now, attachment.hop.member);
+  if (call->second->is_empty()) calls_.erase(call);
   attachments_.back().session->set_tag(session.get_tag());
   attachment = attachments_.back();
   attachments_.pop_back();
 }
 
 void Attachments::close_attachment(TimePoint now, link::Session& session) {
-  remove_attachment(session);
+  remove_attachment(now, session);
   endpoint_.close(now, session);
 }
 
@@ -236,7 +240,7 @@ void Attachments::transfer_slots(TimePoint now, const std::bitset<256>& slots,
     attachment.session->set_tag(owner.attachments_.size());
     owner.attachments_.push_back(attachment);
     if (&owner == this) continue;
-    target.downlinks_.insert(downlinks_.extract({attachment.hop.call, attachment.hop.member}));
+    target.calls_.insert(calls_.extract(attachment.hop.call));
   }
   target.latest_ticket_expiry_ = std::max(target.latest_ticket_expiry_, latest_ticket_expiry_);
 }
@@ -316,7 +320,7 @@ std::vector<LoadLedger::CallWork> Attachments::list_calls(TimePoint now) const {
     call.call = attachment.hop.call;
     call.work += work;
     if (call.backup == kNoRelay) {
-      call.backup = downlinks_.at({attachment.hop.call, attachment.hop.member}).backup;
+      call.backup = find_downlink(attachment.hop.call, attachment.hop.member)->backup;
     }
     if (call.home_relay == kNoRelay) call.home_relay = attachment.home_relay;
     if (attachment.home_relay == call.home_relay && call.home_relay != kNoRelay)

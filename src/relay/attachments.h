@@ -3,9 +3,9 @@
 #include <functional>
 
 #include "link/endpoint.h"
+#include "relay/call_downlinks.h"
 #include "relay/load_ledger.h"
 #include "relay/media_handler.h"
-#include "relay/queue_delay_limit.h"
 #include "relay/relay_config.h"
 #include "relay/uplink_policer.h"
 #include "telemetry/relay_telemetry.h"
@@ -27,41 +27,6 @@ struct RelayStatus {
 // has about clients, and it says nothing about who else is in a call.
 class Attachments final : private link::EndpointHandler {
  public:
-  // The part of an attachment that delivery to it uses.
-  struct Downlink {
-    link::Session* session = nullptr;
-    // For each, when its next control record may pass.
-    std::map<MemberId, TimePoint> denied_senders;
-    // Since the last sample_links.
-    uint32_t copy_count = 0;
-    // The other relay that senders last listed for the member.
-    RelayId backup = kNoRelay;
-    // Null until the client sets a pacing rate.
-    std::unique_ptr<QueueDelayLimit> queue_delay_limit;
-
-    // Returns how much longer than kRecordLifetime the records of `run` may take. Call it before
-    // they are queued.
-    Duration extend_lifetime(const PacketRun& run) const {
-      if (!queue_delay_limit || !run.is_bulk()) return 0ns;
-      session->set_max_queue_delay(
-          queue_delay_limit->add_run(run, !session->has_queued_bulk_records()));
-      return session->get_max_queue_delay() - link::kDefaultMaxQueueDelay;
-    }
-
-    // One control record per second of a denied sender passes, so that the receiver knows that the
-    // sender still lacks the notice of its removal.
-    bool admit_records(TimePoint now, const wire::MediaHeader& header, size_t record_count) {
-      const auto sender = denied_senders.find(header.sender);
-      if (sender == denied_senders.end()) return true;
-      if (header.media_class != wire::MediaClass::kControl || record_count > 1 ||
-          now < sender->second) {
-        return false;
-      }
-      sender->second = now + 1s;
-      return true;
-    }
-  };
-
   Attachments(RelayId self, const RelayConfig& config, std::function<WallTime()> read_wall_clock,
               MediaHandler& media_handler, telemetry::RelayTelemetry& telemetry, DatagramSink& sink,
               Random& random);
@@ -84,13 +49,14 @@ class Attachments final : private link::EndpointHandler {
   // Reports the active attachments to telemetry, and closes those with an expired ticket.
   void sample_links(TimePoint now);
 
-  // The result is valid until an attachment is added or removed.
-  Downlink* find_downlink(CallId call, MemberId member) {
-    const auto entry = downlinks_.find({call, member});
-    return entry != downlinks_.end() ? &entry->second : nullptr;
+  // These results are valid until an attachment is added or removed.
+  CallDownlinks* find_call(CallId call) const {
+    const auto entry = calls_.find(call);
+    return entry != calls_.end() ? entry->second.get() : nullptr;
   }
-  void prefetch_downlink(CallId call, MemberId member) const {
-    downlinks_.prefetch({call, member});
+  Downlink* find_downlink(CallId call, MemberId member) const {
+    CallDownlinks* downlinks = find_call(call);
+    return downlinks != nullptr ? downlinks->find_downlink(member) : nullptr;
   }
   void visit_sessions(const auto& visit) const {
     for (const Attachment& attachment : attachments_) visit(attachment.hop, *attachment.session);
@@ -151,7 +117,7 @@ class Attachments final : private link::EndpointHandler {
   void set_move_target(TimePoint now, Attachment& attachment, RelayId target) const;
   void send_status(TimePoint now, Attachment& attachment) const;
   void close_attachment(TimePoint now, link::Session& session);
-  void remove_attachment(const link::Session& session);
+  void remove_attachment(TimePoint now, const link::Session& session);
 
   std::vector<cluster::SecretKey> ticket_keys_;
   std::vector<std::string> gateway_keys_;
@@ -161,7 +127,7 @@ class Attachments final : private link::EndpointHandler {
   link::Endpoint endpoint_;
   // A session's tag is its index here.
   std::vector<Attachment> attachments_;
-  absl::flat_hash_map<std::pair<CallId, MemberId>, Downlink> downlinks_;
+  absl::flat_hash_map<CallId, std::unique_ptr<CallDownlinks>> calls_;
   RelayStatus status_;
   uint8_t load_percent_ = 0;
   bool is_busy_ = false;

@@ -46,15 +46,16 @@ struct RelayCore::Network {
   RelayCore& core;
   TimePoint now;
   const wire::MediaHeader& header;
+  // Null if the call has no attachment here.
+  CallDownlinks* call = core.attachments_.find_call(header.call);
 
   Route find_route(RelayId relay) const { return core.neighbors_.find_route(relay); }
 
   LocalDelivery check_attachment(MemberId member) const {
-    const Attachments::Downlink* downlink = core.attachments_.find_downlink(header.call, member);
+    const Downlink* downlink = call != nullptr ? call->find_downlink(member) : nullptr;
     if (downlink == nullptr) return LocalDelivery::kImpossible;
     // A short silence is most likely the home link's, which the backup's path shares.
-    return downlink->session->is_responsive() ? LocalDelivery::kConfirmed
-                                              : LocalDelivery::kDoubtful;
+    return call->is_responsive(*downlink) ? LocalDelivery::kConfirmed : LocalDelivery::kDoubtful;
   }
 
   void handle_failover(RelayId primary, RelayId backup) const {
@@ -83,20 +84,14 @@ void RelayCore::handle_media(TimePoint now, TimePoint arrival_time, const Hop& f
   last_media_time_ = now;
   const wire::MediaHeader& header = record.header;
   telemetry_.prefetch_stream(get_stream_id(header));
-  for (const wire::Receiver& receiver : header.receivers) {
-    if (receiver.primary == self_) attachments_.prefetch_downlink(header.call, receiver.member);
-  }
+  if (const CallDownlinks* call = attachments_.find_call(header.call)) prefetch_object(*call);
   runs_.emplace_back(arrival_time, from, record);
 }
 
 void RelayCore::forward_runs(TimePoint now) {
   for (const PacketRun& run : runs_) {
-    for (const wire::Receiver& receiver : run.header.receivers) {
-      if (receiver.primary != self_) continue;
-      if (const auto* downlink = attachments_.find_downlink(run.header.call, receiver.member)) {
-        downlink->session->prefetch_for_enqueue();
-      }
-    }
+    if (CallDownlinks* call = attachments_.find_call(run.header.call))
+      call->prefetch_for_delivery(run.header.receivers, self_);
   }
   for (PacketRun& run : runs_) {
     offered_work_ += run.count_work();
@@ -160,8 +155,9 @@ TimePoint RelayCore::get_downlink_deadline(TimePoint now, const PacketRun& run) 
              : hold_policy_.get_downlink_deadline(run.arrival_time, run.header.held_time);
 }
 
-void RelayCore::send_copies(TimePoint now, const PacketRun& run, const ListSplit& split,
-                            telemetry::StreamCounters* stream) {
+void RelayCore::send_local_copies(TimePoint now, const PacketRun& run,
+                                  const wire::ReceiverList& receivers,
+                                  telemetry::StreamCounters* stream) {
   const wire::MediaHeader& header = run.header;
   // Small records take more memory in the sessions' queues than their payload does, so a flood of
   // them is neither held nor kept for repair.
@@ -169,34 +165,57 @@ void RelayCore::send_copies(TimePoint now, const PacketRun& run, const ListSplit
                         (run.is_drop_notice || is_overloaded(now) || !scheduler_.is_empty());
   const TimePoint deadline = std::min(get_downlink_deadline(now, run),
                                       run.arrival_time + kRecordLifetime - kMinSendLifetime);
-  link::SendOptions options = make_send_options(header.media_class, run.is_drop_notice,
-                                                run.arrival_time, is_flood ? now : deadline);
-  for (const wire::Receiver& receiver : split.get_local()) {
-    Attachments::Downlink& downlink = *attachments_.find_downlink(header.call, receiver.member);
+  const link::SendOptions options = make_send_options(header.media_class, run.is_drop_notice,
+                                                      run.arrival_time, is_flood ? now : deadline);
+  CallDownlinks& call = *attachments_.find_call(header.call);
+  link::PacketLog& log = call.get_log();
+  link::PacketLog::ReaderSet readers = 0;
+  for (const wire::Receiver& receiver : receivers) {
+    Downlink& downlink = *call.find_downlink(receiver.member);
     if (!downlink.admit_records(now, header, run.packets.size())) {
       telemetry_.count_dropped(stream, DropReason::kDeniedSender, run.packets.size());
       continue;
     }
     if (receiver.primary == self_ && receiver.backup != kNoRelay) downlink.backup = receiver.backup;
-    // A client that acknowledges nothing would make the core keep all its records for repair.
-    const bool skips_repair = is_flood || !downlink.session->is_responsive() ||
-                              (downlink.session->is_suspect() && is_overloaded(now));
-    options.reliability =
-        skips_repair ? link::Reliability::kUnreliable : link::Reliability::kRetransmit;
-    options.expiry_time = run.arrival_time + kRecordLifetime + downlink.extend_lifetime(run);
-    size_t sent_count = 0;
-    for (const Packet& packet : run.packets) {
-      if (downlink.session->send_record(now, wire::kDownlinkMediaRecord, {}, packet.downlink_record,
-                                        options)) {
-        ++sent_count;
-      } else {
-        send_drop_notice(now, *downlink.session, wire::kDownlinkMediaRecord,
-                         packet.downlink_record.get_bytes());
-      }
+    size_t sent_count = run.packets.size();
+    if (options.is_media && !is_flood && log.try_schedule(now, downlink.log_reader, deadline)) {
+      readers |= downlink.log_reader;
+    } else {
+      sent_count = queue_copies(now, run, downlink, options, is_flood);
     }
     downlink.copy_count += sent_count;
     telemetry_.count_sent(stream, Hop::for_client(header.call, receiver.member), sent_count);
   }
+  if (readers == 0) return;
+  for (const Packet& packet : run.packets) {
+    log.append_record(now, readers, wire::kDownlinkMediaRecord, packet.downlink_record,
+                      options.is_priority, options.expiry_time);
+  }
+}
+
+size_t RelayCore::queue_copies(TimePoint now, const PacketRun& run, const Downlink& downlink,
+                               link::SendOptions options, bool is_flood) const {
+  link::Session& session = *downlink.session;
+  // A client that acknowledges nothing would make the core keep all its records for repair.
+  if (is_flood || !session.is_responsive() || (session.is_suspect() && is_overloaded(now)))
+    options.reliability = link::Reliability::kUnreliable;
+  options.expiry_time += downlink.extend_lifetime(run);
+  size_t sent_count = 0;
+  for (const Packet& packet : run.packets) {
+    if (session.send_record(now, wire::kDownlinkMediaRecord, {}, packet.downlink_record, options)) {
+      ++sent_count;
+    } else {
+      send_drop_notice(now, session, wire::kDownlinkMediaRecord,
+                       packet.downlink_record.get_bytes());
+    }
+  }
+  return sent_count;
+}
+
+void RelayCore::send_copies(TimePoint now, const PacketRun& run, const ListSplit& split,
+                            telemetry::StreamCounters* stream) {
+  const wire::MediaHeader& header = run.header;
+  if (!split.get_local().empty()) send_local_copies(now, run, split.get_local(), stream);
   for (const Branch& branch : split.get_branches()) {
     if (!can_forward(run.from, header, branch)) {
       telemetry_.count_dropped(stream, DropReason::kHopLimit, run.packets.size());

@@ -95,6 +95,11 @@ class RelayCore final : private MediaHandler {
   TimePoint get_downlink_deadline(TimePoint now, const PacketRun& run) const;
   void send_copies(TimePoint now, const PacketRun& run, const ListSplit& split,
                    telemetry::StreamCounters* stream);
+  void send_local_copies(TimePoint now, const PacketRun& run, const wire::ReceiverList& receivers,
+                         telemetry::StreamCounters* stream);
+  // For a downlink that does not read the call's log now. Returns how many its session took.
+  size_t queue_copies(TimePoint now, const PacketRun& run, const Downlink& downlink,
+                      link::SendOptions options, bool is_flood) const;
   void count_undeliverable(TimePoint now, const PacketRun& run, const ListSplit& split,
                            telemetry::StreamCounters* stream);
   void send_branch(TimePoint now, const PacketRun& run, const Branch& branch,
