@@ -11,6 +11,7 @@ pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 if(NOT LISTCAST_SDK_ONLY)
   find_package(CLI11 REQUIRED)
   pkg_check_modules(netlink REQUIRED IMPORTED_TARGET libnl-route-3.0)
+  pkg_check_modules(uring REQUIRED IMPORTED_TARGET liburing>=2.3)
 endif()
 
 # Debian 12's libspdlog exports functions of an older fmt, which abort when they quote truncated

@@ -22,6 +22,10 @@ class DatagramSink {
   virtual void send_datagram_batch(const SocketAddress& destination, ByteView batch,
                                    size_t datagram_size) = 0;
 
+  // Returns memory from which the next send_datagram_batch, of `size` bytes, is cheaper, or an
+  // empty span.
+  virtual MutableBytes reserve_batch(size_t /*size*/) { return {}; }
+
   // Returns a time until which the socket has dropped inbound datagrams itself. A session does not
   // report the gaps that began before then as loss of its path. A node that accounts for its own
   // drops keeps the default.

@@ -35,6 +35,23 @@ void Aead::seal(uint64_t nonce, ByteView associated_data, MutableBytes message) 
   backend_->seal(encode_nonce(nonce), associated_data, message);
 }
 
+// The cipher's wide load of a nonce that was just stored would wait for all earlier stores, which
+// include the previous message's output.
+void Aead::seal_batch(uint64_t first_nonce, ByteView batch, size_t stride, size_t header_size,
+                      MutableBytes output) const {
+  std::array<AeadBackend::Nonce, 16> nonces;
+  for (size_t offset = 0, index = 0; offset < batch.size(); offset += stride, ++index) {
+    if (index % nonces.size() == 0) {
+      for (AeadBackend::Nonce& nonce : nonces) nonce = encode_nonce(first_nonce++);
+    }
+    const ByteView message = batch.subspan(offset, std::min(stride, batch.size() - offset));
+    const MutableBytes sealed = output.subspan(offset, message.size());
+    std::memmove(sealed.data(), message.data(), header_size);
+    backend_->seal_copy(nonces[index % nonces.size()], message.first(header_size),
+                        &message[header_size], sealed.subspan(header_size));
+  }
+}
+
 bool Aead::open(uint64_t nonce, ByteView associated_data, MutableBytes message) const {
   return message.size() >= kTagSize &&
          backend_->open(encode_nonce(nonce), associated_data, message);

@@ -23,6 +23,12 @@ class Aead {
   // Encrypts `message` in place. Its last kTagSize bytes receive the tag.
   void seal(uint64_t nonce, ByteView associated_data, MutableBytes message) const;
 
+  // `batch` has consecutive messages of `stride` bytes, of which the last may be shorter. Each
+  // starts with `header_size` bytes of associated data, and they have consecutive nonces. Writes
+  // them, encrypted, to `output`, which is `batch` itself or does not overlap it.
+  void seal_batch(uint64_t first_nonce, ByteView batch, size_t stride, size_t header_size,
+                  MutableBytes output) const;
+
   // Decrypts `message`, which ends with the tag, in place. If that fails, it returns false and
   // leaves `message` unspecified.
   [[nodiscard]] bool open(uint64_t nonce, ByteView associated_data, MutableBytes message) const;

@@ -34,9 +34,6 @@ constexpr int kMaxDiscardedErrorCount = 256;
 // A socket that always has batches in the host counts those as unconfirmed at this interval.
 constexpr Duration kConfirmationTimeout = 100ms;
 
-using ControlBuffer = std::array<char, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec)) +
-                                           CMSG_SPACE(sizeof(in6_pktinfo))>;
-
 // One thread's recvmmsg arguments. Pages of `data` that no batch has reached stay unmapped.
 struct ReceiveBuffers {
   struct Slot {
@@ -307,10 +304,7 @@ SendResult UdpSocket::try_send_batch(const SocketAddress& destination, ByteView 
   const int error = send_message(destination, batch, datagram_size);
   if (error == EAGAIN) return SendResult::kBufferFull;
   if (error == 0) {
-    statistics_.sent_datagram_count += datagram_count;
-    tracked_batch_count_ += confirmed_batch_size_ > 0 ? 1 : 0;
-    const bool is_tracked = confirmed_batch_size_ >= (datagram_count > 1 ? batch.size() : 1);
-    untracked_batch_count_ += is_tracked ? 0 : 1;
+    count_sent_batch(batch, datagram_size);
     return SendResult::kSent;
   }
   if (datagram_count > 1 && (error == EIO || error == EINVAL || error == EMSGSIZE)) {
@@ -334,16 +328,23 @@ SendResult UdpSocket::try_send_batch(const SocketAddress& destination, ByteView 
   return SendResult::kQueueFull;
 }
 
-int UdpSocket::send_message(const SocketAddress& destination, ByteView batch,
-                            size_t datagram_size) {
-  sockaddr_storage native;
-  iovec vector{const_cast<uint8_t*>(batch.data()), batch.size()};
-  msghdr message{.msg_name = &native,
-                 .msg_namelen = to_native_address(destination, family_, native),
-                 .msg_iov = &vector,
-                 .msg_iovlen = 1};
-  alignas(cmsghdr) ControlBuffer control{};
-  message.msg_control = control.data();
+void UdpSocket::count_sent_batch(ByteView batch, size_t datagram_size) {
+  const size_t datagram_count = count_datagrams(batch, datagram_size);
+  statistics_.sent_datagram_count += datagram_count;
+  tracked_batch_count_ += confirmed_batch_size_ > 0 ? 1 : 0;
+  const bool is_tracked = confirmed_batch_size_ >= (datagram_count > 1 ? batch.size() : 1);
+  untracked_batch_count_ += is_tracked ? 0 : 1;
+}
+
+void UdpSocket::describe_batch(const SocketAddress& destination, ByteView batch,
+                               size_t datagram_size, SendArguments& arguments, msghdr& message) {
+  arguments.vector = {const_cast<uint8_t*>(batch.data()), batch.size()};
+  arguments.control = {};
+  message = {.msg_name = &arguments.destination,
+             .msg_namelen = to_native_address(destination, family_, arguments.destination),
+             .msg_iov = &arguments.vector,
+             .msg_iovlen = 1,
+             .msg_control = arguments.control.data()};
   if (batch.size() > datagram_size) {
     append_control_value(message, SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(datagram_size));
   }
@@ -355,6 +356,13 @@ int UdpSocket::send_message(const SocketAddress& destination, ByteView batch,
     }
   }
   ++statistics_.send_call_count;
+}
+
+int UdpSocket::send_message(const SocketAddress& destination, ByteView batch,
+                            size_t datagram_size) {
+  SendArguments arguments;
+  msghdr message;
+  describe_batch(destination, batch, datagram_size, arguments, message);
   return call_despite_icmp_errors([&] { return sendmsg(descriptor_.get(), &message, 0); }) < 0
              ? errno
              : 0;

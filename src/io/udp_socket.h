@@ -1,5 +1,6 @@
 #pragma once
 
+#include <netinet/in.h>
 #include <sys/socket.h>
 
 #include <cstring>
@@ -77,6 +78,16 @@ struct ReceiveDropCounts {
   uint64_t corrupt_count = 0;
 };
 
+using ControlBuffer = std::array<char, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec)) +
+                                           CMSG_SPACE(sizeof(in6_pktinfo))>;
+
+// What the msghdr of one send points to.
+struct SendArguments {
+  iovec vector;
+  alignas(cmsghdr) ControlBuffer control;
+  sockaddr_storage destination;
+};
+
 // A bound, non-blocking UDP socket that never fragments. "[::]" binds IPv4 and IPv6.
 class UdpSocket final : public DatagramSink {
  public:
@@ -89,6 +100,14 @@ class UdpSocket final : public DatagramSink {
                            size_t datagram_size) override;
   // After kBufferFull, nothing has been sent or counted as a failure.
   SendResult try_send_batch(const SocketAddress& destination, ByteView batch, size_t datagram_size);
+  // For a caller that makes the system call itself. It passes a batch that fails to try_send_batch,
+  // after discard_icmp_errors.
+  void describe_batch(const SocketAddress& destination, ByteView batch, size_t datagram_size,
+                      SendArguments& arguments, msghdr& message);
+  void count_sent_batch(ByteView batch, size_t datagram_size);
+  void discard_icmp_errors() {
+    if (reported_batch_size_ > 0) read_error_queue();
+  }
   void set_send_buffer_size(int size);
   // Unless `max_batch_size` is 0, a send that the interface's queue refuses is kQueueFull instead
   // of kSent, and send_datagram_batch splits batches above that size.
@@ -100,12 +119,15 @@ class UdpSocket final : public DatagramSink {
   // Returns an upper bound of the batches that a queue has dropped without failing their send,
   // since the previous call. A drop may count up to 100 ms late.
   uint64_t take_unconfirmed_batch_count(TimePoint now);
-  // Calls `send_part` with each part of `batch` that fits those sizes and `max_size`.
+  // The largest batch that those two allow.
+  size_t get_max_batch_size() const {
+    return std::min(reported_batch_size_ > 0 ? reported_batch_size_ : SIZE_MAX,
+                    confirmed_batch_size_ > 0 ? confirmed_batch_size_ : SIZE_MAX);
+  }
+  // Calls `send_part` with each part of `batch` that fits that size and `max_size`.
   void split_batch(ByteView batch, size_t datagram_size, size_t max_size,
                    const auto& send_part) const {
-    for (const size_t limit : {reported_batch_size_, confirmed_batch_size_}) {
-      if (limit > 0) max_size = std::min(max_size, limit);
-    }
+    max_size = std::min(max_size, get_max_batch_size());
     if (batch.size() <= max_size) return send_part(batch);
     split_datagram_batch(batch, std::max<size_t>(1, max_size / datagram_size) * datagram_size,
                          send_part);

@@ -1,5 +1,6 @@
 #include "link/datagram_cipher.h"
 
+#include "base/datagram_sink.h"
 #include "crypto/keys.h"
 
 namespace listcast::link {
@@ -9,13 +10,22 @@ DatagramCipher::Generation::Generation(const Key& secret, uint64_t generation_in
       index(generation_index),
       next_secret(crypto::derive_key(secret, "listcast link 2 next", {})) {}
 
-void DatagramCipher::seal_datagram(DataHeader header, uint64_t counter, MutableBytes datagram) {
-  while (current_.index < get_generation_index(counter)) {
+void DatagramCipher::seal_batch(DataHeader header, uint64_t first_counter, MutableBytes batch,
+                                size_t datagram_size, MutableBytes output) {
+  while (current_.index < get_generation_index(first_counter)) {
     current_ = Generation(current_.next_secret, current_.index + 1);
   }
-  header.counter = counter % (1 << kCounterBits);
-  ByteWriter(datagram).write(header);
-  current_.aead.seal(counter, datagram.first(kDataHeaderSize), datagram.subspan(kDataHeaderSize));
+  const uint64_t max_count = kDatagramsPerKey - first_counter % kDatagramsPerKey;
+  const size_t size = std::min(batch.size(), max_count * datagram_size);
+  uint64_t counter = first_counter;
+  split_datagram_batch(batch.first(size), datagram_size, [&](MutableBytes datagram) {
+    header.counter = counter++ % (1 << kCounterBits);
+    ByteWriter(datagram).write(header);
+  });
+  current_.aead.seal_batch(first_counter, batch.first(size), datagram_size, kDataHeaderSize,
+                           output);
+  if (size < batch.size())
+    seal_batch(header, counter, batch.subspan(size), datagram_size, output.subspan(size));
 }
 
 bool DatagramCipher::open_datagram(uint64_t counter, MutableBytes datagram) {

@@ -20,7 +20,12 @@ class DatagramCipher {
 
   // Writes `header` with `counter` and encrypts the rest of `datagram`. `counter` never decreases.
   // The counter of an MTU probe includes kMtuProbeNonceBase, and selects the current key.
-  void seal_datagram(DataHeader header, uint64_t counter, MutableBytes datagram);
+  void seal_datagram(DataHeader header, uint64_t counter, MutableBytes datagram) {
+    seal_batch(header, counter, datagram, datagram.size(), datagram);
+  }
+  // The same for each datagram of `batch`, with the result in `output`, which may be `batch`.
+  void seal_batch(DataHeader header, uint64_t first_counter, MutableBytes batch,
+                  size_t datagram_size, MutableBytes output);
   // Accepts the current generation and its two neighbors.
   [[nodiscard]] bool open_datagram(uint64_t counter, MutableBytes datagram);
 

@@ -131,10 +131,11 @@ void Packetizer::close_datagram(bool has_successor) {
 // Encrypting after all copies lets their stores complete before the cipher reads them.
 void Packetizer::send_batch() {
   const MutableBytes batch(batch_.data(), std::exchange(size_, 0));
-  split_datagram_batch(batch, max_datagram_size_, [&](MutableBytes datagram) {
-    state_->cipher.seal_datagram(state_->header, first_counter_++, datagram);
-  });
-  sink_->send_datagram_batch(*destination_, batch, std::min(batch.size(), max_datagram_size_));
+  const MutableBytes reserved = sink_->reserve_batch(batch.size());
+  const MutableBytes output = reserved.empty() ? batch : reserved;
+  state_->cipher.seal_batch(state_->header, std::exchange(first_counter_, state_->next_counter),
+                            batch, max_datagram_size_, output);
+  sink_->send_datagram_batch(*destination_, output, std::min(batch.size(), max_datagram_size_));
 }
 
 }  // namespace listcast::link

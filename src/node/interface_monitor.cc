@@ -47,15 +47,48 @@ void consume_cache(nl_cache* cache, const auto& visitor) {
   }
 }
 
+bool call_ethtool(int descriptor, std::string_view interface_name, void* command) {
+  ifreq request{};
+  interface_name.copy(request.ifr_name, IFNAMSIZ - 1);
+  request.ifr_data = command;
+  return ioctl(descriptor, SIOCETHTOOL, &request) == 0;
+}
+
 // Returns bytes per second, or 0. The speed that a virtual device such as veth reports is no limit.
 double read_line_rate(int descriptor, rtnl_link* link) {
   if (rtnl_link_get_type(link) != nullptr) return 0;
   ethtool_cmd command{.cmd = ETHTOOL_GSET};
-  ifreq request{};
-  std::string_view(rtnl_link_get_name(link)).copy(request.ifr_name, IFNAMSIZ - 1);
-  request.ifr_data = &command;
-  if (ioctl(descriptor, SIOCETHTOOL, &request) != 0) return 0;
+  if (!call_ethtool(descriptor, rtnl_link_get_name(link), &command)) return 0;
   return std::max(0, static_cast<int32_t>(ethtool_cmd_speed(&command))) * 1e6 / 8;
+}
+
+// Returns the positions of `names` among the kernel's device features.
+std::vector<size_t> find_feature_indexes(int descriptor, std::span<const std::string_view> names) {
+  constexpr size_t kMaxFeatureCount = 256;
+  std::vector<uint32_t> buffer((sizeof(ethtool_gstrings) + kMaxFeatureCount * ETH_GSTRING_LEN) / 4);
+  auto* strings = new (buffer.data()) ethtool_gstrings{ETHTOOL_GSTRINGS, ETH_SS_FEATURES};
+  std::vector<size_t> indexes;
+  if (!call_ethtool(descriptor, "lo", strings)) return indexes;
+  for (size_t index = 0; index < strings->len; ++index) {
+    const std::string_view name(reinterpret_cast<char*>(strings->data) + index * ETH_GSTRING_LEN);
+    if (std::ranges::count(names, name) > 0) indexes.push_back(index);
+  }
+  return indexes;
+}
+
+bool sends_without_copies(int descriptor, rtnl_link* link) {
+  constexpr std::array<std::string_view, 2> kNames{"tx-scatter-gather", "tx-udp-segmentation"};
+  static const std::vector<size_t> kIndexes = find_feature_indexes(descriptor, kNames);
+  constexpr size_t kBlockCount = 8;
+  std::array<uint32_t,
+             (sizeof(ethtool_gfeatures) + kBlockCount * sizeof(ethtool_get_features_block)) / 4>
+      buffer{};
+  auto* features = new (buffer.data()) ethtool_gfeatures{ETHTOOL_GFEATURES, kBlockCount};
+  return (rtnl_link_get_flags(link) & IFF_LOOPBACK) == 0 && kIndexes.size() == kNames.size() &&
+         call_ethtool(descriptor, rtnl_link_get_name(link), features) &&
+         std::ranges::all_of(kIndexes, [&](size_t index) {
+           return (features->features[index / 32].active >> index % 32 & 1) != 0;
+         });
 }
 
 // A counter restarts when its queue is replaced.
@@ -208,7 +241,8 @@ std::map<int, InterfaceCounters> InterfaceMonitor::read_counters() const {
         .reported_batch_size = SIZE_MAX,
         .whole_batch_size = kMaxBatchSize,
         .parent_index = has_parent ? rtnl_link_get_link(link) : 0,
-        .master_index = rtnl_link_get_master(link)};
+        .master_index = rtnl_link_get_master(link),
+        .sends_without_copies = sends_without_copies(nl_socket_get_fd(netlink_.get()), link)};
   });
 
   if (rtnl_qdisc_alloc_cache(netlink_.get(), &cache) != 0) return counters_;
@@ -285,7 +319,12 @@ InterfaceSample InterfaceMonitor::take_sample(TimePoint now, std::span<const Soc
     }
   }
   size_t whole_batch_size = kMaxBatchSize;
-  for (const int index : list_used_interfaces()) {
+  const std::vector<int> used_indexes = list_used_interfaces();
+  sample.sends_without_copies =
+      !used_indexes.empty() && std::ranges::all_of(used_indexes, [&](int index) {
+        return counters_.at(index).sends_without_copies;
+      });
+  for (const int index : used_indexes) {
     const InterfaceCounters& current = counters_.at(index);
     const auto entry = previous_counters.find(index);
     if (entry == previous_counters.end()) continue;

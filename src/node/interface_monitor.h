@@ -31,6 +31,9 @@ struct InterfaceSample {
   size_t confirmed_batch_size = 0;
   // The highest ratio of an interface's rate to its capacity, or 0 if no capacity is known.
   double utilization = 0;
+  // Every used interface takes a batch whole and in the sender's pages. On any other, the kernel
+  // copies or splits it, and a zero-copy send costs more than a plain one.
+  bool sends_without_copies = false;
 };
 
 // One interface's cumulative counters and its settings.
@@ -62,6 +65,8 @@ struct InterfaceCounters {
   // The device below a VLAN, and the bond or bridge above a port. 0 if there is none.
   int parent_index = 0;
   int master_index = 0;
+  // See InterfaceSample.
+  bool sends_without_copies = false;
 };
 
 // Adds what one interface has dropped between two readings to `sample`.

@@ -49,11 +49,30 @@ void RelaySocket::set_send_buffer_size(TimePoint now, int size) {
   if (size + stalled_size_ != previous_size) socket_.set_send_buffer_size(size + stalled_size_);
 }
 
+// A socket whose interface is full needs the result of each send before the next.
+MutableBytes RelaySocket::reserve_batch(size_t size) {
+  if (batch_sender_ == nullptr || !send_queue_.empty() ||
+      send_buffer_size_ < SendBufferSizer::kMaxSize || size > socket_.get_max_batch_size()) {
+    return {};
+  }
+  return batch_sender_->reserve_batch(socket_, *this, size);
+}
+
 void RelaySocket::send_datagram_batch(const SocketAddress& destination, ByteView batch,
                                       size_t datagram_size) {
+  count_by_slot(batch, datagram_size, sent_counts_);
+  if (batch_sender_ != nullptr) {
+    if (batch_sender_->is_reserved(batch))
+      return batch_sender_->add_batch(destination, batch, datagram_size);
+    batch_sender_->send_batches();
+  }
+  send_immediately(destination, batch, datagram_size);
+}
+
+void RelaySocket::send_immediately(const SocketAddress& destination, ByteView batch,
+                                   size_t datagram_size) {
   // The kernel accepts a batch of any size while one byte of the buffer is free.
   socket_.split_batch(batch, datagram_size, send_buffer_size_, [&](ByteView part) {
-    count_by_slot(part, datagram_size, sent_counts_);
     if (send_queue_.empty() && try_send(destination, part, datagram_size)) return;
     if (send_queue_size_ + part.size() > kMaxSendQueueSize) {
       return count_send_drop(destination, part, datagram_size, drop_counts_.send_failure_count);

@@ -6,6 +6,7 @@
 #include "cluster/cluster_config.h"
 #include "io/udp_socket.h"
 #include "link/send_drop_log.h"
+#include "node/batch_sender.h"
 #include "node/send_buffer_sizer.h"
 
 namespace listcast::node {
@@ -23,7 +24,7 @@ struct SocketDropCounts {
 
 // One thread's socket on a relay's client or peer port. What the kernel cannot take yet waits in a
 // bounded queue. Its drop counts separate the host's faults from what a stranger can cause.
-class RelaySocket final : public DatagramSink {
+class RelaySocket final : public DatagramSink, private BatchSender::Client {
  public:
   // Holds simultaneous keyframes of every sender, or 100 ms of a saturated thread's input.
   static constexpr int kReceiveBufferSize = 16 * 1024 * 1024;
@@ -36,6 +37,9 @@ class RelaySocket final : public DatagramSink {
 
   void send_datagram_batch(const SocketAddress& destination, ByteView batch,
                            size_t datagram_size) override;
+  MutableBytes reserve_batch(size_t size) override;
+  // Unless `sender` is null, reserved batches wait in it. The caller makes it send them.
+  void set_batch_sender(BatchSender* sender) { batch_sender_ = sender; }
   // Sends waiting datagrams. Call it when the socket is writable.
   void flush_send_queue(TimePoint now);
   bool has_waiting_datagrams() const { return !send_queue_.empty(); }
@@ -69,6 +73,8 @@ class RelaySocket final : public DatagramSink {
     size_t datagram_size;
   };
 
+  void send_immediately(const SocketAddress& destination, ByteView batch,
+                        size_t datagram_size) override;
   // Returns false if the send buffer is full.
   bool try_send(const SocketAddress& destination, ByteView batch, size_t datagram_size);
   // Adds the datagrams of `batch` to `count`, which is in `drop_counts_`.
@@ -77,6 +83,7 @@ class RelaySocket final : public DatagramSink {
 
   io::UdpSocket socket_;
   link::SendDropLog& send_drops_;
+  BatchSender* batch_sender_ = nullptr;
   int send_buffer_size_ = SendBufferSizer::kMaxSize;
   // Added to it for datagrams that wait outside the interface's queue, until the given time.
   int stalled_size_ = 0;

@@ -117,7 +117,7 @@ RelayThread::Schedule RelayThread::run_round() {
     now = io::read_clock();
     if (load) core_->set_load(now, *load);
   }
-  core_->handle_timeout(now);
+  send_due_records(now);
   // A message that arrives after this either wakes the thread or is seen by get_next_deadline.
   is_ticking_ = core_->get_tick() > 0ns;
   note_blocked_sockets();
@@ -169,6 +169,15 @@ bool RelayThread::exchange_datagrams() {
     return true;
   }
   return false;
+}
+
+void RelayThread::send_due_records(TimePoint now) {
+  batch_sender_.set_zero_copy(interfaces_.sends_without_copies);
+  for (RelaySocket* socket : {&client_socket_, &peer_socket_})
+    socket->set_batch_sender(&batch_sender_);
+  core_->handle_timeout(now);
+  batch_sender_.send_batches();
+  for (RelaySocket* socket : {&client_socket_, &peer_socket_}) socket->set_batch_sender(nullptr);
 }
 
 void RelayThread::note_blocked_sockets() {

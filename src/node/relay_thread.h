@@ -22,6 +22,7 @@ struct InterfaceState {
   // See InterfaceSample.
   std::atomic<size_t> reported_batch_size = 0;
   std::atomic<size_t> confirmed_batch_size = 0;
+  std::atomic<bool> sends_without_copies = false;
   // The threads add to it, for the next InterfaceMonitor::take_sample.
   std::atomic<uint64_t> unconfirmed_batch_count = 0;
 };
@@ -77,6 +78,7 @@ class RelayThread {
   Schedule run_round();
   // Returns false if datagrams remain unread.
   bool exchange_datagrams();
+  void send_due_records(TimePoint now);
   void count_kernel_drops(TimePoint now);
   void note_blocked_sockets();
   bool is_report_due(TimePoint now, bool has_unread_datagrams) const;
@@ -102,6 +104,8 @@ class RelayThread {
   RelaySocket peer_socket_;
   std::optional<relay::RelayCore> core_;
 
+  // Only this thread uses it, so what others send with the core leaves at once.
+  BatchSender batch_sender_;
   // Whether datagrams wait for the client socket and for the peer socket.
   std::array<bool, 2> is_blocked_{};
   TimePoint drop_count_time_;

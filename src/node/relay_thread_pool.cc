@@ -112,6 +112,7 @@ void RelayThreadPool::sample_interfaces() {
   interfaces_.utilization = std::min(sample.utilization, 1.0);
   interfaces_.reported_batch_size = sample.reported_batch_size;
   interfaces_.confirmed_batch_size = sample.confirmed_batch_size;
+  interfaces_.sends_without_copies = sample.sends_without_copies;
   sample_idle_cpus(now);
   shared.add_interface_drops(now, sample.receive_drop_count, sample.send_drop_count);
   const std::lock_guard lock(shared.mutex);

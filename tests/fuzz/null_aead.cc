@@ -16,6 +16,13 @@ void Aead::seal(uint64_t /*nonce*/, ByteView /*associated_data*/, MutableBytes m
   std::ranges::fill(message.last(kTagSize), 0);
 }
 
+void Aead::seal_batch(uint64_t /*first_nonce*/, ByteView batch, size_t stride,
+                      size_t /*header_size*/, MutableBytes output) const {
+  std::memmove(output.data(), batch.data(), batch.size());
+  for (size_t offset = 0; offset < batch.size(); offset += stride)
+    seal(0, {}, output.subspan(offset, std::min(stride, batch.size() - offset)));
+}
+
 bool Aead::open(uint64_t /*nonce*/, ByteView /*associated_data*/, MutableBytes message) const {
   return message.size() >= kTagSize;
 }

@@ -12,7 +12,12 @@ class AeadBackend {
   using Nonce = std::array<uint8_t, 12>;
 
   virtual ~AeadBackend() = default;
-  virtual void seal(const Nonce& nonce, ByteView associated_data, MutableBytes message) const = 0;
+  void seal(const Nonce& nonce, ByteView associated_data, MutableBytes message) const {
+    seal_copy(nonce, associated_data, message.data(), message);
+  }
+  // Encrypts `plaintext` into `message`. It is either the start of `message`, or does not overlap.
+  virtual void seal_copy(const Nonce& nonce, ByteView associated_data, const uint8_t* plaintext,
+                         MutableBytes message) const = 0;
   virtual bool open(const Nonce& nonce, ByteView associated_data, MutableBytes message) const = 0;
 };
 

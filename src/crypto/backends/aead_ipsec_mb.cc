@@ -32,21 +32,22 @@ class IpsecMbBackend final : public AeadBackend {
   }
   ~IpsecMbBackend() override { sodium_memzero(&expanded_key_, sizeof(expanded_key_)); }
 
-  void seal(const Nonce& nonce, ByteView associated_data, MutableBytes message) const override {
-    transform(encrypt_, nonce, associated_data, message, message.last(kTagSize).data());
+  void seal_copy(const Nonce& nonce, ByteView associated_data, const uint8_t* plaintext,
+                 MutableBytes message) const override {
+    transform(encrypt_, nonce, associated_data, plaintext, message, message.last(kTagSize).data());
   }
 
   bool open(const Nonce& nonce, ByteView associated_data, MutableBytes message) const override {
     std::array<uint8_t, kTagSize> tag{};
-    transform(decrypt_, nonce, associated_data, message, tag.data());
+    transform(decrypt_, nonce, associated_data, message.data(), message, tag.data());
     return crypto_verify_16(tag.data(), message.last(kTagSize).data()) == 0;
   }
 
  private:
   void transform(aes_gcm_enc_dec_t function, const Nonce& nonce, ByteView associated_data,
-                 MutableBytes message, uint8_t* tag) const {
+                 const uint8_t* input, MutableBytes message, uint8_t* tag) const {
     gcm_context_data context;
-    function(&expanded_key_, &context, message.data(), message.data(), message.size() - kTagSize,
+    function(&expanded_key_, &context, message.data(), input, message.size() - kTagSize,
              nonce.data(), associated_data.data(), associated_data.size(), tag, kTagSize);
   }
 

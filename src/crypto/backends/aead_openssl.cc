@@ -17,27 +17,28 @@ class OpensslBackend final : public AeadBackend {
     }
   }
 
-  void seal(const Nonce& nonce, ByteView associated_data, MutableBytes message) const override {
-    if (!transform(true, nonce, associated_data, message) || !finish() ||
+  void seal_copy(const Nonce& nonce, ByteView associated_data, const uint8_t* plaintext,
+                 MutableBytes message) const override {
+    if (!transform(true, nonce, associated_data, plaintext, message) || !finish() ||
         !exchange_tag(EVP_CTRL_GCM_GET_TAG, message)) {
       throw std::runtime_error("OpenSSL cannot encrypt with AES-GCM");
     }
   }
 
   bool open(const Nonce& nonce, ByteView associated_data, MutableBytes message) const override {
-    return transform(false, nonce, associated_data, message) &&
+    return transform(false, nonce, associated_data, message.data(), message) &&
            exchange_tag(EVP_CTRL_GCM_SET_TAG, message) && finish();
   }
 
  private:
-  // Encrypts or decrypts `message` without its tag.
-  bool transform(bool encrypts, const Nonce& nonce, ByteView associated_data,
+  // Encrypts or decrypts `input` into `message`, without its tag.
+  bool transform(bool encrypts, const Nonce& nonce, ByteView associated_data, const uint8_t* input,
                  MutableBytes message) const {
     int size = 0;
     return EVP_CipherInit_ex(context_.get(), nullptr, nullptr, nullptr, nonce.data(), encrypts) &&
            EVP_CipherUpdate(context_.get(), nullptr, &size, associated_data.data(),
                             static_cast<int>(associated_data.size())) &&
-           EVP_CipherUpdate(context_.get(), message.data(), &size, message.data(),
+           EVP_CipherUpdate(context_.get(), message.data(), &size, input,
                             static_cast<int>(message.size() - kTagSize));
   }
 
