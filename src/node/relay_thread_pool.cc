@@ -6,6 +6,7 @@
 
 #include "io/clock.h"
 #include "io/cpu_affinity.h"
+#include "io/huge_pages.h"
 
 namespace listcast::node {
 namespace {
@@ -16,7 +17,8 @@ constexpr Duration kInterfaceSampleInterval = 200ms;
 constexpr Duration kIdleInterfaceSampleInterval = 800ms;
 // An operator may change the affinity or the CPU quota of a running relay.
 constexpr Duration kProcessorCountInterval = 1s;
-// Below this the processor count is of no consequence.
+constexpr Duration kCollapseInterval = 1s;
+// Below this, neither the processor count nor the page size is of consequence.
 constexpr double kIdleUtilization = 0.02;
 
 }  // namespace
@@ -114,6 +116,10 @@ void RelayThreadPool::sample_interfaces() {
   interfaces_.confirmed_batch_size = sample.confirmed_batch_size;
   interfaces_.sends_without_copies = sample.sends_without_copies;
   sample_idle_cpus(now);
+  if (now >= collapse_time_ && is_loaded_.exchange(false)) {
+    collapse_time_ = now + kCollapseInterval;
+    io::collapse_resident_memory();
+  }
   shared.add_interface_drops(now, sample.receive_drop_count, sample.send_drop_count);
   const std::lock_guard lock(shared.mutex);
   interfaces_.send_buffer_size = send_buffer_sizer_.update_size(
@@ -135,7 +141,10 @@ std::optional<double> RelayThreadPool::report_load(TimePoint now, size_t thread_
                                                    bool has_live_tracks) {
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock) return std::nullopt;
-  if (load.utilization > kIdleUtilization && now >= processor_count_time_) count_processors(now);
+  if (load.utilization > kIdleUtilization) {
+    is_loaded_ = true;
+    if (now >= processor_count_time_) count_processors(now);
+  }
   balancer_.set_has_idle_cpu(has_idle_cpu_);
   if (const auto move = balancer_.report_load(now, thread_index, load, work)) {
     move_slots(*move);

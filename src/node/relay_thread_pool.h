@@ -45,6 +45,9 @@ class RelayThreadPool {
   TimePoint idle_sample_time_;
   Duration idle_cpu_time_{};  // At idle_sample_time_
   std::atomic<bool> has_idle_cpu_ = false;
+  // Whether a thread has had work since the last collapse_resident_memory, and the next one's time.
+  std::atomic<bool> is_loaded_ = false;
+  TimePoint collapse_time_;
   std::atomic<bool> is_interface_sample_requested_ = false;
 
   // Guards the members below and the addition of threads. It is taken before any core's lock.
