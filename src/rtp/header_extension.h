@@ -60,7 +60,7 @@ class ExtensionWriter {
   bool is_one_byte_form() const { return bytes_[0] == kOneByteProfile >> 8; }
 
   std::array<uint8_t, kMaxSize> bytes_{kOneByteProfile >> 8, kOneByteProfile & 0xff};
-  size_t size_ = 4;
+  uint8_t size_ = 4;
 };
 
 }  // namespace listcast::rtp

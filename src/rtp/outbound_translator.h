@@ -26,7 +26,7 @@ class OutboundTranslator {
 
   // Players synchronize the streams that have the same `canonical_name`.
   OutboundTranslator(const Codec& codec, std::string canonical_name)
-      : codec_(codec), canonical_name_(std::move(canonical_name)), rewriter_(codec.clock_rate) {}
+      : codec_(codec), rewriter_(codec.clock_rate), canonical_name_(std::move(canonical_name)) {}
 
   // Returns nothing if the payload is neither RTP nor RTCP.
   std::optional<Datagrams> translate_packet(TimePoint now, const PacketView& packet);
@@ -53,11 +53,10 @@ class OutboundTranslator {
   bool select_layer(TimePoint now, const PacketView& packet);
 
   const Codec& codec_;
-  std::string canonical_name_;
   StreamRewriter rewriter_;
+  TimePoint arrival_time_;
   // The layer that the player gets.
   std::optional<uint8_t> track_id_;
-  TimePoint arrival_time_;
   // A sender need not flag keyframes.
   bool has_keyframes_ = false;
   // Video was withheld, or its track has changed, and a decoder would apply the next frames to the
@@ -66,6 +65,7 @@ class OutboundTranslator {
   std::optional<uint8_t> waiting_track_id_;
   // Per layer that the player has left, until when its packets may precede that change.
   std::map<uint8_t, TimePoint> repair_end_times_;
+  std::string canonical_name_;
 };
 
 }  // namespace listcast::rtp

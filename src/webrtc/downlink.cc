@@ -24,7 +24,7 @@ using Tick = std::chrono::milliseconds;
 }  // namespace
 
 void Downlink::send_packet(TimePoint now, SharedPacket packet, Priority priority) {
-  if (priority == Priority::kAudio || (!pacer_ && queued_bytes_ == 0)) {
+  if (priority == Priority::kAudio || (!rate_ && queued_bytes_ == 0)) {
     return hold_packet(now, std::move(packet), priority != Priority::kAudio,
                        priority == Priority::kRetransmission);
   }
@@ -38,10 +38,10 @@ void Downlink::send_rtcp(TimePoint now, ByteView datagram, bool is_urgent) {
 }
 
 void Downlink::hold_packet(TimePoint now, SharedPacket packet, bool is_video, bool is_urgent) {
-  if (pacer_ && packet->get_form() != OutgoingPacket::Form::kRtcp)
+  if (rate_ && packet->get_form() != OutgoingPacket::Form::kRtcp)
     pacer_->consume(now, packet->get_size() + kPacketOverhead);
   (is_video ? held_video_ : held_small_packets_).push_back(std::move(packet));
-  if (is_urgent || pacer_ || held_video_.size() >= kMaxBatchDatagramCount) {
+  if (is_urgent || rate_ || held_video_.size() >= kMaxBatchDatagramCount) {
     flush_time_ = std::min(flush_time_, now);
   } else if (flush_time_ == kNever) {
     flush_time_ = std::chrono::floor<Tick>(now + hold_duration_);
@@ -52,8 +52,8 @@ void Downlink::discard_packets(uint32_t ssrc) {
   const auto has_ssrc = [&](const SharedPacket& packet) { return packet->ssrc == ssrc; };
   loss_.remove_stream(ssrc);
   std::erase_if(duplicates_, [&](const auto& entry) { return has_ssrc(entry.second); });
-  std::erase_if(held_video_, has_ssrc);
-  std::erase_if(held_small_packets_, has_ssrc);
+  for (auto* packets : {&held_video_, &held_small_packets_})
+    packets->erase(std::remove_if(packets->begin(), packets->end(), has_ssrc), packets->end());
   for (auto& queue : queues_) {
     std::erase_if(queue, [&](const SharedPacket& packet) {
       if (has_ssrc(packet)) queued_bytes_ -= packet->get_size();
@@ -67,6 +67,10 @@ std::vector<SharedPacket> Downlink::handle_feedback(TimePoint now,
   std::vector<SharedPacket> lost_packets;
   uint16_t sequence = feedback.base_sequence;
   std::optional<Duration> delay;
+  const size_t covered_count = std::min(sent_packets_.size(), feedback.arrival_times.size());
+  std::for_each_n(sent_packets_.begin(), covered_count, [](const SentPacket& sent) {
+    if (sent.packet) sent.packet->prefetch_header();
+  });
   for (const std::optional<Duration>& arrival_time : feedback.arrival_times) {
     const uint16_t age = next_sequence_ - sequence++;
     if (age > sent_packets_.size() && arrival_time && now >= copy_end_time_)
@@ -81,16 +85,20 @@ std::vector<SharedPacket> Downlink::handle_feedback(TimePoint now,
     loss_.add_result(now, next_sequence_ - age, is_lost, sent.ssrc);
     if (SharedPacket& packet = sent.packet; packet && packet->is_shared()) {
       packet->status = is_lost ? OutgoingPacket::Status::kLost : OutgoingPacket::Status::kArrived;
+      // The stream releases it next.
+      packet->prefetch_reference_count();
       if (is_lost) lost_packets.push_back(std::move(packet));
     }
     sent_packets_.pop_front();
   }
+  update_loss_level();
   if (delay) update_rate(now, *delay);
   return lost_packets;
 }
 
 void Downlink::handle_report(TimePoint now, LossCount loss) {
   loss_.add_totals(loss);
+  update_loss_level();
   report_estimator_.handle_report(now, loss);
   update_pacing_rate(now);
 }
@@ -135,9 +143,18 @@ void Downlink::update_pacing_rate(TimePoint now) {
 
 void Downlink::handle_timeout(TimePoint now) {
   if (now >= probe_end_time_) update_pacing_rate(now);
-  for (; !duplicates_.empty() && now >= duplicates_.front().first; duplicates_.pop_front()) {
-    hold_packet(now, std::move(duplicates_.front().second), /*is_video=*/false, /*is_urgent=*/true);
+  if (now >= duplicate_time_) {
+    for (; !duplicates_.empty() && now >= duplicates_.front().first; duplicates_.pop_front()) {
+      hold_packet(now, std::move(duplicates_.front().second), /*is_video=*/false,
+                  /*is_urgent=*/true);
+    }
+    duplicate_time_ = duplicates_.empty() ? kNever : duplicates_.front().first;
   }
+  if (queued_bytes_ > 0 || probe_end_time_ != kNever) release_paced_packets(now);
+  if (now >= flush_time_) flush_packets(now);
+}
+
+void Downlink::release_paced_packets(TimePoint now) {
   const auto can_send = [&] { return !pacer_ || pacer_->get_tokens(now) >= 0; };
   for (auto& queue : queues_) {
     for (; !queue.empty() && can_send(); queue.pop_front()) {
@@ -153,21 +170,19 @@ void Downlink::handle_timeout(TimePoint now) {
       update_pacing_rate(now);
     }
   }
-  if (now >= flush_time_) flush_packets(now);
 }
 
 TimePoint Downlink::get_next_deadline() const {
-  const TimePoint deadline =
-      duplicates_.empty() ? flush_time_ : std::min(flush_time_, duplicates_.front().first);
+  const TimePoint deadline = std::min(flush_time_, duplicate_time_);
   if (queued_bytes_ == 0 && probe_end_time_ == kNever) return deadline;
   if (!pacer_) return {};
   return std::min(deadline, pacer_->get_available_time(0));
 }
 
-Downlink::LossLevel Downlink::get_loss_level() const {
+void Downlink::update_loss_level() {
   const double loss_ratio = loss_.get_recent_ratio();
-  if (loss_ratio < kLowLossRatio) return LossLevel::kNone;
-  return loss_ratio < kHighLossRatio ? LossLevel::kLow : LossLevel::kHigh;
+  loss_level_ = loss_ratio < kHighLossRatio ? LossLevel::kLow : LossLevel::kHigh;
+  if (loss_ratio < kLowLossRatio) loss_level_ = LossLevel::kNone;
 }
 
 bool Downlink::try_add_redundancy(TimePoint now, size_t size, Priority priority) {
@@ -184,12 +199,13 @@ bool Downlink::try_add_duplicate(TimePoint now, const OutgoingPacket& packet, Pr
 
 void Downlink::flush_packets(TimePoint now) {
   flush_time_ = kNever;
+  for (const SharedPacket& packet : held_video_) packet->prefetch_header();
+  for (const SharedPacket& packet : held_small_packets_) packet->prefetch_header();
   BatchPlanner::Plan plan;
-  if (pacer_) {
+  if (rate_) {
     // On a limited link, audio must not queue behind video, and padding would displace media.
-    for (const auto* packets : {&held_small_packets_, &held_video_}) {
-      for (const SharedPacket& packet : *packets) plan.push_back({packet.get()});
-    }
+    for (const SharedPacket& packet : held_small_packets_) plan.push_back({packet.get()});
+    for (const SharedPacket& packet : held_video_) plan.push_back({packet.get()});
   } else {
     plan = planner_.plan_batches(held_video_, held_small_packets_);
   }
@@ -202,7 +218,10 @@ void Downlink::flush_packets(TimePoint now) {
 void Downlink::record_transmission(TimePoint now, const PaddedPacket& entry) {
   OutgoingPacket& packet = *entry.packet;
   packet.send_time = now;
-  if (packet.duplicate) duplicates_.emplace_back(now + kDuplicateDelay, packet.duplicate);
+  if (packet.duplicate) {
+    duplicates_.emplace_back(now + kDuplicateDelay, packet.duplicate);
+    duplicate_time_ = duplicates_.front().first;
+  }
   if (packet.get_form() == OutgoingPacket::Form::kSrtp) copy_end_time_ = now + kMaxCopyReportDelay;
   const uint32_t size = packet.get_size() + entry.padding_size + kPacketOverhead;
   if (!has_feedback()) report_estimator_.add_sent_bytes(size);

@@ -42,6 +42,11 @@ class Downlink {
   // Both only queue the packet. handle_timeout sends it.
   void send_packet(TimePoint now, SharedPacket packet, Priority priority);
   void send_rtcp(TimePoint now, ByteView datagram, bool is_urgent);
+  // Starts loading the state that send_packet needs.
+  void prefetch_state() const {
+    prefetch_memory(this,
+                    reinterpret_cast<const char*>(&sink_) - reinterpret_cast<const char*>(this));
+  }
   void set_hold_duration(Duration duration) { hold_duration_ = duration; }
   void discard_packets(uint32_t ssrc);
   // Returns the lost packets that their streams still hold.
@@ -70,7 +75,7 @@ class Downlink {
   uint64_t get_sent_count() const { return sent_count_; }
   DropCounts& get_drop_counts() { return drop_counts_; }
   // Of the last 1,000 or so packets.
-  LossLevel get_loss_level() const;
+  LossLevel get_loss_level() const { return loss_level_; }
   // Redundancy protects against a loss that has not happened yet. On a link with a limit, it has a
   // budget, from which audio draws first.
   bool try_add_redundancy(TimePoint now, size_t size, Priority priority);
@@ -93,38 +98,45 @@ class Downlink {
   void record_transmission(TimePoint now, const PaddedPacket& entry);
   void update_rate(TimePoint now, Duration feedback_delay);
   void update_pacing_rate(TimePoint now);
+  void update_loss_level();
+  void release_paced_packets(TimePoint now);
 
-  Sink sink_;
-  PaddingSource create_padding_;
+  // The fields before `sink_` are used by every packet, and are prefetched together.
   bool is_shedding_ = false;
+  // As of the last feedback or report.
+  LossLevel loss_level_ = LossLevel::kNone;
+  uint16_t next_sequence_ = 1;
   // As of the last update_pacing_rate, in bits per second. Absent without a limit.
   std::optional<double> rate_;
-
+  // Of `queues_`.
+  size_t queued_bytes_ = 0;
   Duration hold_duration_ = kMaxHoldDuration;
   // kNever while both lists are empty.
   TimePoint flush_time_ = kNever;
-  std::vector<SharedPacket> held_video_;
-  std::vector<SharedPacket> held_small_packets_;
-  BatchPlanner planner_;
+  // That of the first of `duplicates_`.
+  TimePoint duplicate_time_ = kNever;
+  TimePoint probe_end_time_ = kNever;
+  absl::InlinedVector<SharedPacket, 8> held_video_;
+  absl::InlinedVector<SharedPacket, 8> held_small_packets_;
 
+  Sink sink_;
+  BatchPlanner planner_;
+  uint64_t sent_count_ = 0;
+  // Absent before the first feedback.
+  std::optional<Duration> round_trip_time_;
+  // The packets without feedback. The last has the sequence number before `next_sequence_`.
+  std::deque<SentPacket> sent_packets_;
+
+  PaddingSource create_padding_;
   // Retransmissions, then video.
   std::array<std::deque<SharedPacket>, 2> queues_;
-  size_t queued_bytes_ = 0;
   // By send time.
   std::deque<std::pair<TimePoint, SharedPacket>> duplicates_;
-  // Both count bytes, and are absent without a limit.
+  // Both count bytes, and exist together with `rate_`.
   std::optional<TokenBucket> pacer_;
   std::optional<TokenBucket> redundancy_budget_;
   double probe_bits_per_second_ = 0;
-  TimePoint probe_end_time_ = kNever;
-
-  // The packets without feedback. The last has the sequence number before `next_sequence_`.
-  std::deque<SentPacket> sent_packets_;
-  uint16_t next_sequence_ = 1;
-  // Absent before the first feedback.
-  std::optional<Duration> round_trip_time_;
   LossCounter loss_;
-  uint64_t sent_count_ = 0;
   DropCounts drop_counts_;
   // Until then, a late arrival may be the exact copy of a lost packet.
   TimePoint copy_end_time_;

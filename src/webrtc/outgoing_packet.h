@@ -14,7 +14,7 @@ using SharedPacket = boost::intrusive_ptr<OutgoingPacket>;
 
 // One packet to one browser. It owns its rewritten header, and shares the payload with the other
 // receivers. Packets come from a pool.
-class OutgoingPacket {
+class alignas(64) OutgoingPacket {
  public:
   enum class Status : uint8_t { kUnknown, kArrived, kLost };
   // kSrtp is a packet that has been protected before.
@@ -44,6 +44,10 @@ class OutgoingPacket {
   // Writes get_size() + `padding_size` bytes. Padding requires can_be_padded.
   void write_datagram(uint8_t* output, uint8_t padding_size = 0) const;
   Bytes copy_datagram() const;
+  // These start loading a part of the packet into the cache.
+  void prefetch_header() const { prefetch_memory(this, kUsualObjectSize); }
+  void prefetch_body() const { prefetch_memory(body_.data(), body_.size()); }
+  void prefetch_reference_count() const { storage_.prefetch_bytes(0); }
   // Changes the form to kSrtp.
   void replace_by_ciphertext(ByteView datagram);
   // The packet is not sent again.
@@ -62,6 +66,9 @@ class OutgoingPacket {
   bool needs_ciphertext = false;
 
  private:
+  // Up to the end of a usual header.
+  static constexpr size_t kUsualObjectSize = 80;
+
   friend void intrusive_ptr_add_ref(OutgoingPacket* packet) { ++packet->reference_count_; }
   friend void intrusive_ptr_release(OutgoingPacket* packet) {
     if (--packet->reference_count_ == 0) return_to_pool(packet);

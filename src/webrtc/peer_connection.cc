@@ -76,8 +76,11 @@ void PeerConnection::confirm_answer() {
 
 void PeerConnection::list_confirmed_streams() {
   confirmed_streams_.clear();
+  video_streams_.clear();
   for (const auto& [source, sender] : senders_) {
-    if (sender.is_confirmed) confirmed_streams_.emplace_back(source, sender.stream.get());
+    if (!sender.is_confirmed) continue;
+    confirmed_streams_.emplace_back(source, sender.stream.get());
+    if (sender.stream->is_video()) video_streams_.push_back(sender.stream.get());
   }
 }
 
@@ -262,6 +265,8 @@ void PeerConnection::handle_rtcp(const rtp::RtcpContent& content) {
     for (const SharedPacket& packet : downlink_.handle_feedback(now_, feedback)) {
       repair_packet(packet->ssrc, packet->sequence);
     }
+    // The feedback has just brought these packets into the cache.
+    for (SendStream* stream : video_streams_) stream->trim_history(now_);
   }
   for (const rtp::ReceptionReport& report : content.reception_reports) {
     if (SendStream* stream = downlink_.has_feedback() ? nullptr : find_stream(report.ssrc))
@@ -381,17 +386,18 @@ SendStream* PeerConnection::find_ready_stream(SourceId source) {
 
 void PeerConnection::send_packet(TimePoint now, SourceId source, const rtp::SourcePacket& packet,
                                  const rtp::Codec& codec) {
+  downlink_.prefetch_state();
   SendStream* stream = find_ready_stream(source);
   if (stream == nullptr) return;
+  stream->prefetch_state();
   if (stream->send_packet(now, packet, codec)) {
     handler_.handle_keyframe_request(now, {source.member_id, packet.get_view().track_id});
   }
-  if (!stream->has_notice()) return;
-  if (const std::string cause = stream->take_decoding_problem(); !cause.empty())
-    handler_.handle_undecodable_video(source, cause);
-  if (const std::optional<int> degrees = stream->take_rotation())
-    handler_.handle_rotation(source, *degrees);
-  if (const std::optional<rtp::SenderReport> report = stream->take_sender_report()) {
+  if (!stream->has_notices()) return;
+  const auto [report, decoding_problem, rotation] = stream->take_notices();
+  if (decoding_problem) handler_.handle_undecodable_video(source, *decoding_problem);
+  if (rotation) handler_.handle_rotation(source, *rotation);
+  if (report) {
     downlink_.send_rtcp(now, rtp::RtcpWriter(*report, senders_.at(source).stream_id).get_datagram(),
                         /*is_urgent=*/false);
   }

@@ -166,8 +166,9 @@ class PeerConnection {
   std::map<std::string, Receiver> receivers_;               // By mid
   absl::flat_hash_map<uint32_t, StreamName> stream_names_;  // By SSRC
   std::map<SourceId, Sender> senders_;
-  // An index of `senders_` that fits a few cache lines.
-  std::vector<std::pair<SourceId, SendStream*>> confirmed_streams_;
+  // Indexes of `senders_`. The first fits a few cache lines, and the second is a part of it.
+  absl::InlinedVector<std::pair<SourceId, SendStream*>, 12> confirmed_streams_;
+  std::vector<SendStream*> video_streams_;
   uint32_t last_send_ssrc_ = 1000;
   uint32_t last_received_ssrc_ = 0;
 

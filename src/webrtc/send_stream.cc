@@ -21,15 +21,24 @@ constexpr uint8_t kVp8ExtensionBit = 0x80;
 
 SendStream::SendStream(const MediaSection& section, uint32_t ssrc, Downlink& downlink,
                        Counters& counters)
-    : formats_(section.formats),
-      extension_ids_(section.extension_ids),
+    : downlink_(downlink),
+      formats_(list_formats(section)),
       ssrc_(ssrc),
-      downlink_(downlink),
-      counters_(counters),
-      translator_(*formats_.front().codec, "") {
+      extension_ids_(section.extension_ids),
+      translator_(*formats_.front().codec, ""),
+      counters_(counters) {
   if (extension_ids_.requires_two_byte_form()) base_extension_.use_two_byte_form();
   base_extension_.add_element(extension_ids_.transport_sequence, std::array<uint8_t, 2>{});
   base_extension_.add_element(extension_ids_.mid, as_bytes(section.mid));
+}
+
+absl::InlinedVector<SendStream::Format, 2> SendStream::list_formats(const MediaSection& section) {
+  absl::InlinedVector<Format, 2> formats;
+  for (const PayloadFormat& format : section.formats) {
+    formats.push_back({format.codec, format.payload_type, format.rtx_payload_type,
+                       format.red_payload_type, format.profile});
+  }
+  return formats;
 }
 
 SendStream::~SendStream() {
@@ -42,7 +51,7 @@ bool SendStream::send_packet(TimePoint now, const rtp::SourcePacket& source,
   const PacketView& packet = source.get_view();
   idle_start_time_ = now;
   idle_request_count_ = 0;
-  const PayloadFormat* format = select_format(source.get_media(), codec);
+  const Format* format = select_format(source.get_media(), codec);
   if (format == nullptr) return false;
   if (codec.kind == TrackKind::kVideo && !admit_video(packet)) {
     translator_.handle_gap({.track_id = packet.track_id, .reason = GapReason::kSkipped});
@@ -60,13 +69,14 @@ bool SendStream::send_packet(TimePoint now, const rtp::SourcePacket& source,
     send_media(now, *content->media, source.get_storage(), *format);
   }
   if (content->report) {
-    sender_report_ = content->report;
-    sender_report_->ssrc = ssrc_;
+    content->report->ssrc = ssrc_;
+    add_notice().sender_report = content->report;
   }
   return false;
 }
 
-const PayloadFormat* SendStream::select_format(const rtp::Packet* media, const rtp::Codec& codec) {
+const SendStream::Format* SendStream::select_format(const rtp::Packet* media,
+                                                    const rtp::Codec& codec) {
   rtp::H264Profile profile = rtp::H264Profile::kBaseline;
   if (codec.has_parameter_sets && media != nullptr) {
     if (const auto found = rtp::find_h264_profile(media->payload)) profile_ = found;
@@ -77,7 +87,7 @@ const PayloadFormat* SendStream::select_format(const rtp::Packet* media, const r
     if (profile > rtp::H264Profile::kBaseline && rtp::starts_b_slice(media->payload))
       report_decoding_problem("the H.264 stream has B-frames");
   }
-  const auto format = std::ranges::find_if(formats_, [&](const PayloadFormat& candidate) {
+  const auto format = std::ranges::find_if(formats_, [&](const Format& candidate) {
     return candidate.codec == &codec && candidate.profile >= profile;
   });
   if (format != formats_.end()) return &*format;
@@ -90,7 +100,17 @@ const PayloadFormat* SendStream::select_format(const rtp::Packet* media, const r
 }
 
 void SendStream::report_decoding_problem(std::string cause) {
-  if (!std::exchange(has_decoding_problem_, true)) decoding_problem_ = std::move(cause);
+  if (!std::exchange(has_decoding_problem_, true)) add_notice().decoding_problem = std::move(cause);
+}
+
+SendStream::Notices& SendStream::add_notice() {
+  has_notice_ = true;
+  return notices_;
+}
+
+SendStream::Notices SendStream::take_notices() {
+  has_notice_ = false;
+  return std::exchange(notices_, {});
 }
 
 bool SendStream::admit_keyframe_request(TimePoint now) {
@@ -108,9 +128,8 @@ bool SendStream::is_idle_picture_loss(TimePoint now) const {
 
 bool SendStream::admit_idle_keyframe_request(TimePoint now) {
   if (!idle_start_time_) idle_start_time_ = now;
-  if (formats_.front().codec->kind != TrackKind::kVideo || !needs_keyframe() ||
-      now - *idle_start_time_ < kIdleTimeout || idle_request_count_ == kMaxIdleRequestCount ||
-      !admit_keyframe_request(now)) {
+  if (!is_video() || !needs_keyframe() || now - *idle_start_time_ < kIdleTimeout ||
+      idle_request_count_ == kMaxIdleRequestCount || !admit_keyframe_request(now)) {
     return false;
   }
   ++idle_request_count_;
@@ -145,7 +164,7 @@ void SendStream::count_dropped_packet() {
 }
 
 void SendStream::send_media(TimePoint now, rtp::Packet& packet, const Payload& storage,
-                            const PayloadFormat& format) {
+                            const Format& format) {
   if (!sequence_offset_) sequence_offset_ = rtp::kMaxSequenceStep - packet.sequence;
   const auto step =
       static_cast<int16_t>(packet.sequence - std::exchange(input_sequence_, packet.sequence));
@@ -179,7 +198,7 @@ void SendStream::send_media(TimePoint now, rtp::Packet& packet, const Payload& s
 }
 
 void SendStream::send_audio(TimePoint now, rtp::Packet& packet, const Payload& storage,
-                            const PayloadFormat& format) {
+                            const Format& format) {
   constexpr Downlink::Priority kPriority = Downlink::Priority::kAudio;
   if (packet.payload.size() > kMaxAudioPayloadSize) {
     ++counters_.oversized_packet_count;
@@ -210,14 +229,14 @@ void SendStream::send_audio(TimePoint now, rtp::Packet& packet, const Payload& s
   downlink_.send_packet(now, std::move(outgoing), kPriority);
 }
 
-void SendStream::send_video(TimePoint now, SharedPacket packet, const PayloadFormat& format) {
+void SendStream::send_video(TimePoint now, SharedPacket packet, const Format& format) {
   const uint16_t step = packet->sequence - std::exchange(newest_sequence_, packet->sequence);
   dependent_packet_count_ += dependent_packet_count_ == 0 ? 1 : step;
   consecutive_packet_count_ = step == 1 ? consecutive_packet_count_ + 1 : 1;
   unexpired_packet_count_ += step;
   packet->needs_ciphertext = !format.rtx_payload_type;
-  trim_history(now);
-  history_.push_back({packet, format.rtx_payload_type});
+  if (history_.size() >= kMaxHistorySize) trim_history(now);
+  history_.push_back({packet, nullptr, format.rtx_payload_type});
   downlink_.send_packet(now, std::move(packet), Downlink::Priority::kVideo);
 }
 
@@ -227,7 +246,7 @@ void SendStream::update_rotation(const rtp::Packet& packet, bool is_keyframe) {
   const ByteView value = rtp::find_extension_element(packet.extension, rtp::kTrackOrientationId);
   if (value.size() != 1 && !is_keyframe) return;
   const int rotation = value.size() == 1 ? 90 * (value[0] & 3) : 0;
-  if (std::exchange(rotation_, rotation) != rotation) new_rotation_ = rotation;
+  if (std::exchange(rotation_, rotation) != rotation) add_notice().rotation = rotation;
 }
 
 LossCount SendStream::handle_reception_report(const rtp::ReceptionReport& report) {
@@ -246,11 +265,13 @@ LossCount SendStream::handle_reception_report(const rtp::ReceptionReport& report
 }
 
 void SendStream::trim_history(TimePoint now) {
-  for (; !history_.empty(); history_.pop_front()) {
+  if (history_.size() <= 1) return;
+  // The last packets of a static source stay, because only a repair reveals their loss.
+  const TimePoint expiry_time = std::min(now, history_.back().packet->send_time) - kHistoryDuration;
+  for (; history_.size() > 1; history_.pop_front()) {
     OutgoingPacket& oldest = *history_.front().packet;
-    // Releasing it now, while it is in the cache, is much cheaper than after kHistoryDuration.
     if (oldest.status == OutgoingPacket::Status::kArrived) continue;
-    if (history_.size() < kMaxHistorySize && oldest.send_time >= now - kHistoryDuration) return;
+    if (history_.size() < kMaxHistorySize && oldest.send_time >= expiry_time) return;
     const uint16_t age = newest_sequence_ - oldest.sequence;
     unexpired_packet_count_ = std::min<uint64_t>(unexpired_packet_count_, age);
     // The downlink keeps the packet until its feedback, which a browser may withhold.
@@ -259,6 +280,7 @@ void SendStream::trim_history(TimePoint now) {
 }
 
 void SendStream::repair_packet(TimePoint now, uint16_t sequence) {
+  trim_history(now);
   const uint16_t age = newest_sequence_ - sequence;
   if (age >= std::min<uint64_t>(dependent_packet_count_, INT16_MAX)) return;
   const auto entry = std::ranges::partition_point(history_, [&](const HistoryEntry& candidate) {
@@ -273,6 +295,7 @@ void SendStream::repair_packet(TimePoint now, uint16_t sequence) {
 }
 
 void SendStream::repair_last_packet(TimePoint now) {
+  trim_history(now);
   if (history_.empty()) return;
   const OutgoingPacket& packet = *history_.back().packet;
   if (packet.has_transport_sequence() && packet.status != OutgoingPacket::Status::kArrived &&

@@ -19,6 +19,16 @@ class SendStream {
   // Audio cannot be split. With the largest headers and IPv6, it fits an MTU of 1,500 bytes.
   static constexpr size_t kMaxAudioPayloadSize = 1396;
 
+  // What the browser has to learn, each once.
+  struct Notices {
+    // The sender's, on this stream's timeline.
+    std::optional<rtp::SenderReport> sender_report;
+    // The first reason why the browser cannot play the video.
+    std::optional<std::string> decoding_problem;
+    // A new clockwise rotation in degrees, if the browser lacks the orientation extension.
+    std::optional<int> rotation;
+  };
+
   SendStream(const MediaSection& section, uint32_t ssrc, Downlink& downlink, Counters& counters);
   SendStream(const SendStream&) = delete;
   SendStream& operator=(const SendStream&) = delete;
@@ -32,6 +42,7 @@ class SendStream {
   // Retransmits a video packet or, if it cannot, drops video up to the next keyframe.
   void repair_packet(TimePoint now, uint16_t sequence);
   // The same for the newest packet if its feedback is overdue: no later packet reveals its loss.
+  // Call it about twice per second.
   void repair_last_packet(TimePoint now);
   // Returns whether the sender should be asked now. The browser repeats its request.
   bool admit_keyframe_request(TimePoint now);
@@ -44,18 +55,17 @@ class SendStream {
   void set_accepts_duplicates(bool accepts_duplicates) { accepts_duplicates_ = accepts_duplicates; }
   // Returns null without RTX or transport-wide feedback.
   SharedPacket create_padding();
-  // Returns each of the sender's reports once, on this stream's timeline.
-  std::optional<rtp::SenderReport> take_sender_report() {
-    return std::exchange(sender_report_, std::nullopt);
+  bool has_notices() const { return has_notice_; }
+  Notices take_notices();
+  // Releases the packets that have arrived, or that are too old for a retransmission.
+  void trim_history(TimePoint now);
+  // Starts loading the state that send_packet needs.
+  void prefetch_state() const {
+    prefetch_memory(this, reinterpret_cast<const char*>(&translator_ + 1) -
+                              reinterpret_cast<const char*>(this));
   }
-  // Returns the first reason why the browser cannot play the video once, or else an empty string.
-  std::string take_decoding_problem() { return std::exchange(decoding_problem_, {}); }
-  // Returns each new clockwise rotation in degrees once, if the browser has not negotiated the
-  // orientation extension.
-  std::optional<int> take_rotation() { return std::exchange(new_rotation_, std::nullopt); }
-  // Whether any of the last three methods has a result.
-  bool has_notice() const { return sender_report_ || !decoding_problem_.empty() || new_rotation_; }
 
+  bool is_video() const { return formats_.front().codec->kind == TrackKind::kVideo; }
   uint32_t get_ssrc() const { return ssrc_; }
   // The layer that the browser gets.
   std::optional<uint8_t> get_track_id() const { return translator_.get_track_id(); }
@@ -65,15 +75,25 @@ class SendStream {
   // in this list is counted.
   enum class VideoState : uint8_t { kFlowing, kStarting, kUpstreamLoss, kCongestion, kOverload };
 
+  // The part of a PayloadFormat that packets need.
+  struct Format {
+    const rtp::Codec* codec = nullptr;
+    uint8_t payload_type = 0;
+    std::optional<uint8_t> rtx_payload_type;
+    std::optional<uint8_t> red_payload_type;
+    rtp::H264Profile profile{};
+  };
+
   struct HistoryEntry {
     SharedPacket packet;
-    std::optional<uint8_t> rtx_payload_type;
     SharedPacket last_retransmission;
+    std::optional<uint8_t> rtx_payload_type;
     int retransmission_count = 0;
   };
 
+  static absl::InlinedVector<Format, 2> list_formats(const MediaSection& section);
   // Returns null if the browser has offered no format that decodes the stream.
-  const PayloadFormat* select_format(const rtp::Packet* media, const rtp::Codec& codec);
+  const Format* select_format(const rtp::Packet* media, const rtp::Codec& codec);
   void report_decoding_problem(std::string cause);
   // Drops whole frames, from an overload to the next keyframe.
   bool admit_video(const PacketView& packet);
@@ -81,62 +101,61 @@ class SendStream {
   bool needs_keyframe() const { return video_state_ != VideoState::kFlowing; }
   void count_dropped_packet();
   // `storage` holds the payload of `packet`.
-  void send_media(TimePoint now, rtp::Packet& packet, const Payload& storage,
-                  const PayloadFormat& format);
-  void send_audio(TimePoint now, rtp::Packet& packet, const Payload& storage,
-                  const PayloadFormat& format);
-  void send_video(TimePoint now, SharedPacket packet, const PayloadFormat& format);
+  void send_media(TimePoint now, rtp::Packet& packet, const Payload& storage, const Format& format);
+  void send_audio(TimePoint now, rtp::Packet& packet, const Payload& storage, const Format& format);
+  void send_video(TimePoint now, SharedPacket packet, const Format& format);
   void update_rotation(const rtp::Packet& packet, bool is_keyframe);
-  void trim_history(TimePoint now);
+  Notices& add_notice();
   // Returns false if the packet is beyond repair.
   bool retransmit_packet(TimePoint now, HistoryEntry& entry);
   SharedPacket create_retransmission(const HistoryEntry& entry);
   // As OutgoingPacket::create_rtp, for a packet with the extension of a track.
   SharedPacket create_packet(rtp::Packet packet, ByteView prefix, const Payload& storage) const;
 
-  const std::vector<PayloadFormat> formats_;
-  // The elements that every packet has.
-  rtp::ExtensionWriter base_extension_;
-  const ExtensionIds extension_ids_;
-  const uint32_t ssrc_;
+  // The fields up to `translator_` are used by every packet, and are prefetched together.
   Downlink& downlink_;
-  Counters& counters_;
-  rtp::OutboundTranslator translator_;
+  const absl::InlinedVector<Format, 2> formats_;
+  const uint32_t ssrc_;
+  const ExtensionIds extension_ids_;
+  bool accepts_duplicates_ = true;
+  // Whether `notices_` has any.
+  bool has_notice_ = false;
   // The stream starts far from a wrap, which SRTP could not detect after a loss.
   std::optional<uint16_t> sequence_offset_;
   uint16_t input_sequence_ = 0;
   uint16_t newest_sequence_ = 0;
-  uint16_t rtx_sequence_ = 0;
   uint32_t timestamp_ = 0;
-  std::deque<HistoryEntry> history_;
-  // Among this many of the newest sequence numbers, none was lost upstream.
-  uint64_t consecutive_packet_count_ = 0;
-  // Among this many, none has left `history_` before it reached the browser.
-  uint64_t unexpired_packet_count_ = 0;
-  std::optional<rtp::SenderReport> sender_report_;
-  rtp::RedEncoder red_encoder_;
-  bool accepts_duplicates_ = true;
-  // Of the last sequence parameter set.
-  std::optional<rtp::H264Profile> profile_;
-  bool has_decoding_problem_ = false;
-  std::string decoding_problem_;
-  // Of the last frame.
-  int rotation_ = 0;
-  std::optional<int> new_rotation_;
-  std::optional<rtp::ReceptionReport> last_reception_report_;
   // The sequence numbers that were missing before the gateway, and that no report has covered.
   uint32_t upstream_gap_count_ = 0;
-
+  // Of the last sequence parameter set.
+  std::optional<rtp::H264Profile> profile_;
   // The track whose frame has not ended.
   std::optional<uint8_t> open_frame_track_id_;
   bool is_last_frame_keyframe_ = false;
   VideoState video_state_ = VideoState::kStarting;
+  // Both are since the source's last packet.
+  uint8_t idle_request_count_ = 0;
+  std::optional<TimePoint> idle_start_time_;
   // The sequence numbers from the start of the last keyframe. Older losses do not matter.
   uint64_t dependent_packet_count_ = 0;
+  // Among this many of the newest sequence numbers, none was lost upstream.
+  uint64_t consecutive_packet_count_ = 0;
+  // Among this many, none has left `history_` before it reached the browser.
+  uint64_t unexpired_packet_count_ = 0;
+  std::deque<HistoryEntry> history_;
+  // The elements that every packet has.
+  rtp::ExtensionWriter base_extension_;
+  rtp::OutboundTranslator translator_;
+
+  Counters& counters_;
+  uint16_t rtx_sequence_ = 0;
+  rtp::RedEncoder red_encoder_;
   rtp::KeyframeBackoff keyframe_backoff_;
-  // Both are since the source's last packet.
-  std::optional<TimePoint> idle_start_time_;
-  int idle_request_count_ = 0;
+  std::optional<rtp::ReceptionReport> last_reception_report_;
+  bool has_decoding_problem_ = false;
+  // Of the last frame.
+  int rotation_ = 0;
+  Notices notices_;
 };
 
 }  // namespace listcast::webrtc

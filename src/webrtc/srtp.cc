@@ -41,6 +41,10 @@ size_t SrtpSession::unprotect_packet(MutableBytes packet) {
   return size;
 }
 
+void SrtpSession::prefetch_outbound_key() const {
+  backend_->prefetch_outbound_key();
+}
+
 void SrtpSession::remove_outbound_stream(uint32_t ssrc) {
   backend_->remove_outbound_stream(ssrc);
 }

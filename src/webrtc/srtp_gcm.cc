@@ -61,6 +61,7 @@ class SessionKey {
   bool open(uint32_t ssrc, uint64_t index, ByteView header, MutableBytes message) const {
     return cipher_->open(make_nonce(ssrc, index), header, message);
   }
+  void prefetch_key() const { prefetch_memory(cipher_.get(), crypto::kIpsecMbBackendSize); }
 
  private:
   // Sections 8.1 and 9.1: 16 zero bits, the SSRC and 48 bits of the index.
@@ -116,6 +117,7 @@ class GcmBackend final : public SrtpBackend {
     return is_rtcp(packet) ? unprotect_rtcp(packet) : unprotect_rtp(packet);
   }
 
+  void prefetch_outbound_key() const override { outbound_rtp_key_.prefetch_key(); }
   void remove_outbound_stream(uint32_t ssrc) override { outbound_windows_.erase(ssrc); }
 
   void remove_inbound_stream(uint32_t ssrc) override {

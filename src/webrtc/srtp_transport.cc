@@ -18,13 +18,16 @@ ByteView SrtpTransport::unprotect_datagram(ByteView datagram, InboundBuffer& buf
 void SrtpTransport::send_packets(std::span<const PaddedPacket> packets) {
   using enum OutgoingPacket::Form;
   if (!srtp_) return;
+  srtp_->prefetch_outbound_key();
+  if (!packets.empty()) packets.front().packet->prefetch_body();
   alignas(64) std::array<uint8_t, kMaxBatchSize> batch;
   size_t batch_size = 0;
   size_t datagram_size = 0;
   const auto flush_batch = [&] {
     if (batch_size > 0) sink_({batch.data(), std::exchange(batch_size, 0)}, datagram_size);
   };
-  for (const auto& [packet, padding_size] : packets) {
+  for (size_t index = 0; index < packets.size(); ++index) {
+    const auto [packet, padding_size] = packets[index];
     const bool is_protected = packet->get_form() == kSrtp;
     const size_t plaintext_size = packet->get_size() + padding_size;
     const size_t size =
@@ -36,6 +39,7 @@ void SrtpTransport::send_packets(std::span<const PaddedPacket> packets) {
     }
     uint8_t* datagram = batch.data() + batch_size;
     packet->write_datagram(datagram, padding_size);
+    if (index + 1 < packets.size()) packets[index + 1].packet->prefetch_body();
     if (!is_protected && srtp_->protect_packet(datagram, plaintext_size) != size) {
       ++counters_.invalid_rtp_count;
       continue;
