@@ -14,7 +14,7 @@
 
 **Refuted failures.** A `failover` row says whether the failure was confirmed. A refuted outage that only neighbors implied loses its row, and the silences that it had explained are judged again. That last part has no test.
 
-**A firewall before a removal.** The neighbors close their links then, so the monitor sends the relay a datagram for an unknown session. A reset shows that it runs. If UDP is blocked too, the row lists its calls as `unconfirmed`.
+**A firewall before a removal.** The neighbors close their links then, so the monitor sends the relay a datagram for an unknown session. A reset shows that it runs. If UDP is blocked too, the monitor asks one relay of that site and one of another to send the datagram, as in SWIM's indirect probe (`RelayThatOnlyOtherRelaysReachIsNoCrash`). Rejected: the time at which a neighbor last heard the relay, which on an idle link is up to 10 s before the block; and listing calls only after a client's failover report, which loses the crash whose clients died with it.
 
 **Not reproduced.** A crash's row that was lost after a restart on a full disk. Rows in memory end with their process, and that time is now a gap.
 

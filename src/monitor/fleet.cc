@@ -1,6 +1,7 @@
 #include "monitor/fleet.h"
 
 #include <future>
+#include <ranges>
 #include <utility>
 
 #include "cluster/find_node.h"
@@ -132,9 +133,10 @@ void Fleet::remove_nodes(const Fleet& previous) {
   for (const auto& [name, removed] : removed_nodes_) {
     // Without a free thread, it runs in this one.
     removals.push_back(
-        std::async(std::launch::async | std::launch::deferred, [node = removed.node] {
+        std::async(std::launch::async | std::launch::deferred,
+                   [node = removed.node, witnesses = list_witnesses(previous, name)] {
           node->task.reset();
-          node->poller.record_removal();
+          node->poller.record_removal(witnesses);
         }));
   }
   for (std::future<void>& removal : removals) removal.get();
@@ -143,6 +145,21 @@ void Fleet::remove_nodes(const Fleet& previous) {
       removed_nodes_[name] = removed;
     }
   }
+}
+
+std::vector<admin::AdminClient> Fleet::list_witnesses(const Fleet& previous,
+                                                      const std::string& removed_name) const {
+  const auto* removed = cluster::find_node(previous.access_.config.relays, removed_name);
+  if (removed == nullptr) return {};
+  // By whether the witness is in the removed relay's site.
+  std::map<bool, admin::AdminClient, std::greater<>> clients;
+  for (const cluster::RelayNode& relay : access_.config.relays) {
+    if (!get_poller(relay.name).get_report().is_unreachable)
+      clients.try_emplace(relay.site == removed->site, access_.make_client(relay.admin_address));
+  }
+  std::vector<admin::AdminClient> witnesses;
+  std::ranges::copy(std::views::values(clients), std::back_inserter(witnesses));
+  return witnesses;
 }
 
 RelayPoller* Fleet::find_poller(const std::string& name) const {

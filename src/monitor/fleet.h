@@ -62,6 +62,9 @@ class Fleet {
 
   void start_polls(Duration poll_interval, const Fleet* previous);
   void remove_nodes(const Fleet& previous);
+  // Returns a reachable relay in the site of a removed one, and one in another site.
+  std::vector<admin::AdminClient> list_witnesses(const Fleet& previous,
+                                                 const std::string& removed_name) const;
   // Also finds a removed node.
   RelayPoller* find_poller(const std::string& name) const;
   void update_verdict_limits();

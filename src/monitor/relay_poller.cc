@@ -1,9 +1,9 @@
 #include "monitor/relay_poller.h"
 
+#include "admin/relay_ping.h"
 #include "http/client.h"
 #include "io/clock.h"
 #include "monitor/event_key.h"
-#include "monitor/relay_ping.h"
 #include "monitor/wall_clock.h"
 #include "telemetry/api_format.h"
 #include "telemetry/published_verdict.h"
@@ -63,7 +63,7 @@ PollSettings RelayPoller::get_settings() const {
   return settings_;
 }
 
-void RelayPoller::record_removal() {
+void RelayPoller::record_removal(std::span<const admin::AdminClient> witnesses) {
   const double last_answer_at = get_report().last_answer_at;
   for (int poll = 0; poll < 2; ++poll) {
     const RelayReport report = get_report();
@@ -72,7 +72,11 @@ void RelayPoller::record_removal() {
   shared_->links.remove_reporter(name_);
   // Its neighbors close their links now, so they cannot tell a crash from a filtered admin port.
   const std::optional<SocketAddress> address = get_settings().udp_address;
-  const bool is_running = get_report().is_unreachable && address && ping_relay(*address);
+  const bool is_running = get_report().is_unreachable && address &&
+                          (admin::ping_relay(*address) ||
+                           std::ranges::any_of(witnesses, [&](const admin::AdminClient& witness) {
+                             return admin::request_ping(witness, *address);
+                           }));
   const std::lock_guard lock(mutex_);
   outages_.record_removal(read_unix_seconds(), is_running);
 }

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <nlohmann/json.hpp>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -68,7 +69,8 @@ class RelayPoller {
   void apply_settings(const PollSettings& settings);
   // For a node that has left the cluster file. Polls it until it answers or is unreachable, because
   // it may have failed since the last poll_relay. Its outages still explain its neighbors' reports.
-  void record_removal();
+  // If it is unreachable, the relays of `witnesses` test whether it runs.
+  void record_removal(std::span<const admin::AdminClient> witnesses);
   void poll_relay();
   void set_verdict_limit(size_t limit) { verdict_limit_ = limit; }
 

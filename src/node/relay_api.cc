@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/token_bucket.h"
+#include "admin/relay_ping.h"
 #include "cluster/reload.h"
 #include "io/clock.h"
 #include "node/relay_metrics.h"
@@ -244,6 +245,7 @@ std::unique_ptr<admin::AdminServer> start_relay_api(const SocketAddress& address
   add_route(admin::Method::kGet, "/v1/events", &RelayApi::list_events);
   add_route(admin::Method::kGet, "/v1/traces", &RelayApi::list_traces);
   add_route(admin::Method::kPost, "/v1/drain", &RelayApi::start_drain);
+  server->add_route(admin::Method::kPost, admin::kPingPath, admin::answer_ping_request);
   server->start();
   return server;
 }

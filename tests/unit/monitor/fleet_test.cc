@@ -5,6 +5,7 @@
 #include <set>
 
 #include "admin/admin_server.h"
+#include "admin/relay_ping.h"
 #include "io/clock.h"
 #include "io/udp_socket.h"
 #include "monitor/fleet_summary.h"
@@ -59,6 +60,10 @@ class FakeRelay {
                                         {"counters", {{"received_record_count", 0}}},
                                         {"links", has_link ? json::array({link}) : json::array()}});
     });
+    server_.add_route(admin::Method::kPost, admin::kPingPath, [this](const admin::HttpRequest& request) {
+      was_asked_to_ping = true;
+      return admin::answer_ping_request(request);
+    });
     server_.start();
   }
 
@@ -71,6 +76,7 @@ class FakeRelay {
   void refuse_requests() { server_.set_tokens({}); }
 
   std::atomic<bool> is_stalled = false;
+  std::atomic<bool> was_asked_to_ping = false;
   std::atomic<bool> has_link = true;
   std::atomic<bool> is_status_failing = false;
   std::atomic<uint64_t> total_count = 1;
@@ -183,21 +189,32 @@ TEST(RemovedRelayTest, StallAfterTheLastPollIsStored) {
   }));
 }
 
-TEST(RemovedRelayTest, RefusedPollsOfARelayThatAnswersOnUdpAreNoCrash) {
+// `answers_monitor` is false if a firewall also blocks the relay's UDP port for the monitor.
+void check_filtered_relay_is_no_crash(bool answers_monitor) {
   std::optional<FakeRelay> filtered_relay(std::in_place, "filtered", "remaining", "loss");
   const FakeRelay remaining_relay("remaining", "other", "loss");
   io::UdpSocket socket(SocketAddress::from_ipv4(0x7f000001, 0));
   cluster::RelayNode node = filtered_relay->get_node();
   node.client_address = {socket.get_local_address()};
   const PeriodicTask responder(0s, 5ms, [&] {
-    for (const ReceivedBatch& batch : socket.receive_batch())
-      socket.send_datagram(batch.source, batch.bytes);
+    for (const ReceivedBatch& batch : socket.receive_batch()) {
+      if (answers_monitor || remaining_relay.was_asked_to_ping)
+        socket.send_datagram(batch.source, batch.bytes);
+    }
   });
   const Fleet fleet({{.relays = {node}}, "token"}, 1h);
   ASSERT_TRUE(wait_until([&] { return fleet.get_poller("filtered").get_report().is_current; }));
   filtered_relay.reset();
   Fleet next_fleet({{.relays = {remaining_relay.get_node()}}, "token"}, 1h, &fleet);
   for (const json& event : next_fleet.take_events()) EXPECT_EQ(event["calls"], json::array());
+}
+
+TEST(RemovedRelayTest, RefusedPollsOfARelayThatAnswersOnUdpAreNoCrash) {
+  check_filtered_relay_is_no_crash(/*answers_monitor=*/true);
+}
+
+TEST(RemovedRelayTest, RelayThatOnlyOtherRelaysReachIsNoCrash) {
+  check_filtered_relay_is_no_crash(/*answers_monitor=*/false);
 }
 
 TEST(ClientFailoverTest, NamesARelayOnlyIfThatMemberStaysSilentThere) {

@@ -1,11 +1,14 @@
-#include "monitor/relay_ping.h"
+#include "admin/relay_ping.h"
 
+#include <fmt/format.h>
 #include <poll.h>
+
+#include <nlohmann/json.hpp>
 
 #include "io/udp_socket.h"
 #include "link/format.h"
 
-namespace listcast::monitor {
+namespace listcast::admin {
 
 bool ping_relay(const SocketAddress& address) {
   constexpr int kAttemptCount = 5;
@@ -23,4 +26,20 @@ bool ping_relay(const SocketAddress& address) {
   return false;
 }
 
-}  // namespace listcast::monitor
+bool request_ping(const AdminClient& witness, const SocketAddress& address) {
+  try {
+    return witness.request_json(Method::kPost, kPingPath, {{"address", address.to_string()}})
+        .value("answered", false);
+  } catch (const HttpError&) {
+    return false;
+  }
+}
+
+HttpResponse answer_ping_request(const HttpRequest& request) {
+  const std::string text = request.get_parameter("address");
+  const std::optional<SocketAddress> address = SocketAddress::parse(text);
+  if (!address) throw HttpError(400, fmt::format("expected IP:PORT as address, found {:?}", text));
+  return make_json_response({{"answered", ping_relay(*address)}});
+}
+
+}  // namespace listcast::admin
