@@ -19,6 +19,18 @@ cluster::NodeAddress get_address(const ClusterLayout& layout,
   return {node->peer_advertised_address, node->peer_listen_address};
 }
 
+// Names only the machines that have several nodes, so other scenarios also run release 0.5.0.
+void name_machines(const ClusterLayout& layout, cluster::ClusterConfig& config) {
+  const std::span servers(layout.nodes.data(), layout.server_count);
+  const auto name_machine = [&](auto& node) {
+    const size_t domain = std::ranges::find(servers, node.name, &NodeLayout::name)->failure_domain;
+    if (std::ranges::count(servers, domain, &NodeLayout::failure_domain) > 1)
+      node.machine = "machine-" + std::to_string(domain);
+  };
+  std::ranges::for_each(config.relays, name_machine);
+  std::ranges::for_each(config.gateways, name_machine);
+}
+
 }  // namespace
 
 cluster::GeneratedCluster generate_lab_cluster(const Scenario& scenario,
@@ -33,9 +45,11 @@ cluster::GeneratedCluster generate_lab_cluster(const Scenario& scenario,
   }
   for (const NodeLayout& node : layout.nodes)
     spec.sites[node.site].directory_count += node.role == NodeRole::kDirectory;
-  return cluster::generate_cluster(
+  cluster::GeneratedCluster cluster = cluster::generate_cluster(
       spec, [&](const cluster::AddressRequest& request) { return get_address(layout, request); },
       random);
+  name_machines(layout, cluster.config);
+  return cluster;
 }
 
 cluster::ClusterConfig create_gateway_view(cluster::ClusterConfig config,

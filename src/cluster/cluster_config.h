@@ -17,6 +17,10 @@ struct NodeAddress {
   std::optional<SocketAddress> listen;
 
   SocketAddress get_listen_address() const { return listen.value_or(advertised); }
+  // Returns the IP address of the machine: the one that it binds, unless that is a wildcard.
+  std::string get_machine_host() const {
+    return (listen && !listen->is_wildcard() ? *listen : advertised).get_host();
+  }
   friend bool operator==(const NodeAddress&, const NodeAddress&) = default;
 };
 
@@ -29,6 +33,13 @@ struct RelayNode {
   NodeAddress client_address;
   NodeAddress peer_address;
   NodeAddress admin_address;
+  // Relays and gateways with the same machine fail together. Empty for the node's host.
+  std::string machine;
+
+  std::string get_machine() const {
+    return machine.empty() ? client_address.get_machine_host() : machine;
+  }
+  bool operator==(const RelayNode&) const = default;
 };
 
 struct DirectoryNode {
@@ -38,6 +49,8 @@ struct DirectoryNode {
   NodeAddress client_address;
   NodeAddress peer_address;
   NodeAddress admin_address;
+
+  bool operator==(const DirectoryNode&) const = default;
 };
 
 struct GatewayNode {
@@ -50,20 +63,30 @@ struct GatewayNode {
   NodeAddress admin_address;
   // Where browsers reach `http_address`, such as "https://host:443". Empty for "http://<address>".
   std::string url;
+  // As for a relay.
+  std::string machine;
 
+  std::string get_machine() const {
+    return machine.empty() ? media_address.get_machine_host() : machine;
+  }
   std::string get_url() const {
     return url.empty() ? "http://" + http_address.advertised.to_string() : url;
   }
+  bool operator==(const GatewayNode&) const = default;
 };
 
 struct MonitorNode {
   std::string name;
   NodeAddress admin_address;
+
+  bool operator==(const MonitorNode&) const = default;
 };
 
 struct Site {
   std::string name;
   std::string region;
+
+  bool operator==(const Site&) const = default;
 };
 
 inline constexpr uint32_t kMaxThreadCount = 64;
@@ -79,6 +102,8 @@ struct RelayConfig {
   bool telemetry = true;
   // Has no effect. Files of 0.2.0 state it, and keep it when they are rewritten. 0 if absent.
   uint32_t worker_count = 0;
+
+  bool operator==(const RelayConfig&) const = default;
 };
 
 inline constexpr Duration kDefaultMaxTokenLifetime = 24h;
@@ -97,6 +122,8 @@ struct DirectoryConfig {
   std::string removed_node_site;
   // Longer tokens are refused, so that a revocation of this duration outlasts every earlier token.
   Duration max_token_lifetime = kDefaultMaxTokenLifetime;
+
+  bool operator==(const DirectoryConfig&) const = default;
 };
 
 // The public halves of one DirectoryKey.
@@ -104,6 +131,8 @@ struct DirectoryPublicKey {
   uint8_t id = 0;
   Key exchange_key{};  // X25519, for the client handshake
   Key signing_key{};   // Ed25519, for rosters
+
+  bool operator==(const DirectoryPublicKey&) const = default;
 };
 
 // The cluster file. It holds no secret, and clients read it too.
@@ -120,6 +149,8 @@ struct ClusterConfig {
   std::vector<GatewayNode> gateways;
   // Raised by each edit. It orders the node lists that clients discover.
   uint32_t revision = 0;
+
+  bool operator==(const ClusterConfig&) const = default;
 };
 
 }  // namespace listcast::cluster

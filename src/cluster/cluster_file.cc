@@ -49,24 +49,31 @@ void read_cluster_config(const TableReader& root, ClusterConfig& config) {
     config.sites.push_back({table.read_string("name"), table.read_string("region", "")});
   });
   root.visit_tables("relays", [&](TableReader& table) {
-    RelayNode& relay = config.relays.emplace_back(read_site_node<RelayNode>(table, {"weight"}));
+    RelayNode& relay =
+        config.relays.emplace_back(read_site_node<RelayNode>(table, {"weight", "machine"}));
+    relay.machine = table.read_string("machine", "");
     relay.weight = table.read_integer<uint32_t>("weight", relay.weight);
   });
   root.visit_tables("directories", [&](TableReader& table) {
     config.directories.push_back(read_site_node<DirectoryNode>(table, {}));
   });
   root.visit_tables("gateways", [&](TableReader& table) {
-    table.allow_keys({"name", "site", "url", "media_address", "media_listen", "http_address",
-                      "http_listen", "admin_address", "admin_listen"});
+    table.allow_keys({"name", "site", "machine", "url", "media_address", "media_listen",
+                      "http_address", "http_listen", "admin_address", "admin_listen"});
     config.gateways.push_back({table.read_string("name"), table.read_string("site"),
                                read_node_address(table, "media"), read_node_address(table, "http"),
-                               read_node_address(table, "admin"), table.read_string("url", "")});
+                               read_node_address(table, "admin"), table.read_string("url", ""),
+                               table.read_string("machine", "")});
   });
   root.visit_tables("monitors", [&](TableReader& table) {
     table.allow_keys({"name", "admin_address", "admin_listen"});
     config.monitors.push_back({table.read_string("name"), read_node_address(table, "admin")});
   });
   validate_cluster_config(config);
+}
+
+std::string format_optional_string(std::string_view key, const std::string& value) {
+  return value.empty() ? "" : fmt::format("{} = {}\n", key, quote_string(value));
 }
 
 std::string format_node_address(std::string_view prefix, const NodeAddress& address) {
@@ -108,10 +115,11 @@ std::string format_cluster_config(const ClusterConfig& config) {
   }
   for (const Site& site : config.sites) {
     text += fmt::format("\n[[sites]]\nname = {}\n", quote_string(site.name));
-    if (!site.region.empty()) text += fmt::format("region = {}\n", quote_string(site.region));
+    text += format_optional_string("region", site.region);
   }
   for (const RelayNode& relay : config.relays) {
-    text += fmt::format("{}weight = {}\n", format_site_node("relays", relay), relay.weight);
+    text += fmt::format("{}weight = {}\n{}", format_site_node("relays", relay), relay.weight,
+                        format_optional_string("machine", relay.machine));
   }
   for (const DirectoryNode& node : config.directories)
     text += format_site_node("directories", node);
@@ -121,7 +129,8 @@ std::string format_cluster_config(const ClusterConfig& config) {
                     quote_string(gateway.site), format_node_address("media", gateway.media_address),
                     format_node_address("http", gateway.http_address),
                     format_node_address("admin", gateway.admin_address));
-    if (!gateway.url.empty()) text += fmt::format("url = {}\n", quote_string(gateway.url));
+    text += format_optional_string("url", gateway.url);
+    text += format_optional_string("machine", gateway.machine);
   }
   for (const MonitorNode& monitor : config.monitors) {
     text += fmt::format("\n[[monitors]]\nname = {}\n{}", quote_string(monitor.name),

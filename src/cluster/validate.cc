@@ -70,6 +70,7 @@ class Validator {
       check_range(path + ".id", to_integer(relay.id), 1, kMaxRelayId);
       ids.add_value(path + ".id", std::to_string(to_integer(relay.id)));
       check_range(path + ".weight", relay.weight, 1, kMaxRelayWeight);
+      if (!relay.machine.empty()) validate_name(path + ".machine", relay.machine);
       sites_with_relays.insert(relay.site);
     }
     for (size_t index = 0; index < config_.sites.size(); ++index) {
@@ -104,6 +105,7 @@ class Validator {
       check_address(path + ".media", gateway.media_address, tcp_addresses_);
       check_address(path + ".http", gateway.http_address, tcp_addresses_);
       check_address(path + ".admin", gateway.admin_address, tcp_addresses_);
+      if (!gateway.machine.empty()) validate_name(path + ".machine", gateway.machine);
       const std::string& url = gateway.url;
       if (!url.empty() &&
           (!(url.starts_with("http://") || url.starts_with("https://")) || url.ends_with('/'))) {

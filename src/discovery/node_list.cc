@@ -4,6 +4,7 @@
 #include <sodium.h>
 
 #include <algorithm>
+#include <map>
 
 #include "cluster/find_node.h"
 #include "cluster/validate.h"
@@ -74,8 +75,15 @@ proto::Nodes encode_nodes(const cluster::ClusterConfig& config) {
     message->set_client_address(membership::encode_address(node.client_address.advertised));
     return message;
   };
-  for (const cluster::RelayNode& relay : config.relays)
-    encode_node(relay, nodes.add_relays())->set_weight(relay.weight);
+  std::map<std::string, uint32_t> machine_numbers;
+  for (const cluster::RelayNode& relay : config.relays) {
+    proto::Relay& message = *encode_node(relay, nodes.add_relays());
+    message.set_weight(relay.weight);
+    const std::string machine = relay.get_machine();
+    if (machine == relay.client_address.advertised.get_host()) continue;
+    message.set_machine(
+        machine_numbers.try_emplace(machine, machine_numbers.size() + 1).first->second);
+  }
   for (const cluster::DirectoryNode& node : config.directories)
     encode_node(node, nodes.add_directories())->set_name(node.name);
   for (const cluster::GatewayNode& gateway : config.gateways) {
@@ -127,10 +135,10 @@ cluster::ClusterConfig decode_nodes(const std::string& bytes) {
   for (const proto::Site& site : nodes.sites())
     config.sites.push_back({site.name(), site.region()});
   for (const proto::Relay& relay : nodes.relays()) {
-    config.relays
-        .emplace_back(
-            decode_node<cluster::RelayNode>(nodes, relay, fmt::format("relay.id.{}", relay.id())))
-        .weight = relay.weight();
+    cluster::RelayNode& node = config.relays.emplace_back(
+        decode_node<cluster::RelayNode>(nodes, relay, fmt::format("relay.id.{}", relay.id())));
+    node.weight = relay.weight();
+    if (relay.machine() != 0) node.machine = fmt::format("machine.{}", relay.machine());
   }
   for (const proto::Directory& node : nodes.directories())
     config.directories.push_back(decode_node<cluster::DirectoryNode>(nodes, node, node.name()));

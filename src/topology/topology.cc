@@ -3,6 +3,7 @@
 #include <sodium.h>
 
 #include <algorithm>
+#include <map>
 
 namespace listcast::topology {
 namespace {
@@ -22,19 +23,52 @@ uint64_t hash_pair(uint64_t first, uint64_t second) {
   return hash_bytes({reinterpret_cast<const uint8_t*>(values.data()), sizeof(values)});
 }
 
+template <typename Node>
+struct RankedNode {
+  uint64_t score = 0;
+  Node node{};
+  MachineId machine = 0;
+  // The nodes of its machine that have a lower score.
+  size_t sibling_count = 0;
+};
+
+// Returns each machine's node with the lowest score, then each machine's second, and so on.
+template <typename Node>
+std::vector<Node> interleave_machines(std::vector<RankedNode<Node>> nodes) {
+  std::ranges::stable_sort(nodes, {}, &RankedNode<Node>::score);
+  std::map<MachineId, size_t> node_counts;
+  for (RankedNode<Node>& node : nodes) node.sibling_count = node_counts[node.machine]++;
+  std::ranges::stable_sort(nodes, {}, &RankedNode<Node>::sibling_count);
+  std::vector<Node> ranking(nodes.size());
+  std::ranges::transform(nodes, ranking.begin(), &RankedNode<Node>::node);
+  return ranking;
+}
+
 }  // namespace
+
+MachineId hash_machine_name(std::string_view machine_name) {
+  return static_cast<MachineId>(hash_bytes(as_bytes(machine_name)));
+}
 
 uint64_t hash_call_name(std::string_view call_name) {
   return hash_bytes(as_bytes(call_name));
 }
 
 Topology::Topology(cluster::ClusterConfig config)
-    : config_(std::move(config)), site_relays_(config_.sites.size()) {
+    : config_(std::move(config)),
+      site_relays_(config_.sites.size()),
+      site_gateways_(config_.sites.size()) {
+  for (size_t index = 0; index < config_.gateways.size(); ++index) {
+    const cluster::GatewayNode& gateway = config_.gateways[index];
+    site_gateways_[find_site(gateway.site).value()].push_back(
+        {index, hash_bytes(as_bytes(gateway.name)), hash_machine_name(gateway.get_machine())});
+  }
   for (size_t index = 0; index < config_.relays.size(); ++index) {
     const cluster::RelayNode& relay = config_.relays[index];
     const SiteIndex site = find_site(relay.site).value();
     placements_.resize(std::max<size_t>(placements_.size(), to_integer(relay.id) + 1));
-    placements_[to_integer(relay.id)] = {.config_index = index, .site = site};
+    placements_[to_integer(relay.id)] = {
+        .config_index = index, .site = site, .machine = hash_machine_name(relay.get_machine())};
     site_relays_[site].push_back(relay.id);
   }
   for (std::vector<RelayId>& relays : site_relays_) {
@@ -72,6 +106,11 @@ std::optional<SiteIndex> Topology::find_site(RelayId relay) const {
   return placement != nullptr ? std::optional(placement->site) : std::nullopt;
 }
 
+std::optional<MachineId> Topology::find_machine(RelayId relay) const {
+  const Placement* placement = find_placement(relay);
+  return placement != nullptr ? std::optional(placement->machine) : std::nullopt;
+}
+
 size_t Topology::find_covering_index(SiteIndex site, uint64_t point) const {
   const std::vector<RelayId>& relays = site_relays_[site];
   return std::ranges::partition_point(
@@ -107,14 +146,42 @@ std::vector<RelayId> Topology::rank_relays(SiteIndex site, uint64_t call_hash) c
   const std::vector<RelayId>& relays = site_relays_[site];
   if (relays.empty()) return {};
   const RelayId covering = relays[find_covering_index(site, call_hash >> 32)];
-  std::vector<std::pair<uint64_t, RelayId>> scores;
+  std::vector<RankedNode<RelayId>> nodes;
+  nodes.reserve(relays.size());
   for (const RelayId relay : relays) {
-    if (relay != covering) scores.emplace_back(hash_pair(call_hash, to_integer(relay)), relay);
+    nodes.push_back({relay == covering ? 0 : hash_pair(call_hash, to_integer(relay)), relay,
+                     find_placement(relay)->machine});
   }
-  std::ranges::sort(scores);
-  std::vector<RelayId> ranking{covering};
-  for (const auto& [score, relay] : scores) ranking.push_back(relay);
-  return ranking;
+  return interleave_machines(std::move(nodes));
+}
+
+std::vector<const cluster::GatewayNode*> Topology::rank_gateways(SiteIndex site,
+                                                                 uint64_t call_hash) const {
+  std::vector<RankedNode<const cluster::GatewayNode*>> nodes;
+  nodes.reserve(site_gateways_[site].size());
+  for (const GatewayPlacement& gateway : site_gateways_[site]) {
+    nodes.push_back({hash_pair(call_hash, gateway.name_hash),
+                     &config_.gateways[gateway.config_index], gateway.machine});
+  }
+  return interleave_machines(std::move(nodes));
+}
+
+std::vector<SiteIndex> Topology::rank_other_sites(SiteIndex home_site, uint64_t call_hash) const {
+  const std::vector<cluster::Site>& sites = config_.sites;
+  std::vector<SiteIndex> other_sites;
+  for (size_t site = 0; site < sites.size(); ++site) {
+    if (site != home_site && !site_relays_[site].empty()) other_sites.push_back(site);
+  }
+  const auto distant_sites = std::stable_partition(
+      other_sites.begin(), other_sites.end(),
+      [&](auto site) { return sites[site].region == sites[home_site].region; });
+  // The modulus is prime so that the rotation is independent of the shard choice.
+  const auto rotate_by_call = [&](auto begin, auto end) {
+    if (begin != end) std::rotate(begin, begin + call_hash % 65521 % (end - begin), end);
+  };
+  rotate_by_call(other_sites.begin(), distant_sites);
+  rotate_by_call(distant_sites, other_sites.end());
+  return other_sites;
 }
 
 std::optional<SocketAddress> Topology::find_client_address(RelayId relay) const {

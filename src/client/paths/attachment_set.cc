@@ -404,6 +404,7 @@ std::vector<PathSummary> AttachmentSet::summarize_paths(TimePoint now) {
     const Duration hold_down_time = ends_detour ? kTiming.convergence_time : kTiming.hold_down_time;
     PathSummary& summary = summaries.emplace_back();
     schedule_update(path.summarize_path(now, randomize_duration(hold_down_time), summary));
+    summary.machine = topology_->find_machine(path.get_relay());
     // A detour also adds work, so it is kept only while it spares a busy relay.
     if (is_in_other_site && (primary->is_busy(now) || !path.was_busy(now)))
       summary.is_avoided = false;

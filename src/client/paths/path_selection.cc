@@ -22,6 +22,27 @@ bool is_overdue(const PathSummary& path) {
   return path.reachability >= kSuspect;
 }
 
+bool is_usable(const PathSummary& path) {
+  return path.reachability != kDown && !path.is_degraded();
+}
+
+bool shares_machine(const PathSummary& first, const PathSummary& second) {
+  return first.machine && first.machine == second.machine && first.site == second.site;
+}
+
+// Returns `paths` with the relays on the first usable one's machine after the others of its site.
+Paths defer_siblings(std::span<const PathSummary> paths) {
+  Paths order(paths.size());
+  std::ranges::transform(paths, order.begin(), [](const PathSummary& path) { return &path; });
+  const auto first = std::ranges::find_if(order, [](const auto* path) { return is_usable(*path); });
+  if (first == order.end()) return order;
+  const auto site_end = std::find_if(
+      first, order.end(), [&](const auto* path) { return path->site != (*first)->site; });
+  std::stable_partition(first + 1, site_end,
+                        [&](const auto* path) { return !shares_machine(**first, *path); });
+  return order;
+}
+
 Paths list_standbys(std::span<const PathSummary> paths, const PathSummary& primary,
                     const PathPolicy& policy) {
   Paths standbys;
@@ -74,7 +95,7 @@ PublishedRelays select_published_relays(const PathSummary& primary, Paths standb
   for (size_t index = 1; index < relays.size() && !standbys.empty(); ++index) {
     const PathSummary* best = find_best_path(standbys, [&](const PathSummary& path) {
       return std::tuple(path.is_degraded(), (path.site == primary.site) != (index == 1),
-                        path.is_closing);
+                        path.is_closing, shares_machine(primary, path));
     });
     relays[index] = best->relay;
     std::erase(standbys, best);
@@ -91,11 +112,11 @@ std::vector<RelayId> list_required_relays(std::span<const PathSummary> paths) {
   const size_t site_limit = is_single_site ? kRelayCount : kRelayCount - 1;
   std::vector<RelayId> relays;
   std::vector<topology::SiteIndex> usable_sites;
-  for (const PathSummary& path : paths) {
+  for (const PathSummary* path : defer_siblings(paths)) {
     if (usable_sites.size() == kRelayCount) break;
-    if (std::cmp_equal(std::ranges::count(usable_sites, path.site), site_limit)) continue;
-    relays.push_back(path.relay);
-    if (path.reachability != kDown && !path.is_degraded()) usable_sites.push_back(path.site);
+    if (std::cmp_equal(std::ranges::count(usable_sites, path->site), site_limit)) continue;
+    relays.push_back(path->relay);
+    if (is_usable(*path)) usable_sites.push_back(path->site);
   }
   return relays;
 }

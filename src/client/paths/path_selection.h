@@ -37,6 +37,8 @@ struct PathSummary {
   bool is_closing = false;
   // Its round trip exceeds the answer margin.
   bool is_distant = false;
+  // Absent if the relay is no longer listed.
+  std::optional<topology::MachineId> machine;
 
   bool is_degraded() const { return service > Service::kUnreported; }
 };

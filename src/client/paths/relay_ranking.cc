@@ -20,20 +20,7 @@ void append_site_relays(const topology::Topology& topology, topology::SiteIndex 
 
 std::vector<RelayId> rank_candidate_relays(const topology::Topology& topology,
                                            topology::SiteIndex home_site, uint64_t call_hash) {
-  const auto& sites = topology.get_config().sites;
-  std::vector<topology::SiteIndex> other_sites;
-  for (size_t site = 0; site < sites.size(); ++site) {
-    if (site != home_site && !topology.get_site_relays(site).empty()) other_sites.push_back(site);
-  }
-  const auto distant_sites = std::stable_partition(
-      other_sites.begin(), other_sites.end(),
-      [&](auto site) { return sites[site].region == sites[home_site].region; });
-  // The modulus is prime so that the rotation is independent of the shard choice.
-  const auto rotate_by_call = [&](auto begin, auto end) {
-    if (begin != end) std::rotate(begin, begin + call_hash % 65521 % (end - begin), end);
-  };
-  rotate_by_call(other_sites.begin(), distant_sites);
-  rotate_by_call(distant_sites, other_sites.end());
+  std::vector<topology::SiteIndex> other_sites = topology.rank_other_sites(home_site, call_hash);
   other_sites.resize(std::min(other_sites.size(), kOtherSiteCount));
 
   std::vector<RelayId> relays;

@@ -64,6 +64,17 @@ TEST_F(PathSelectionTest, FailoverSkipsAnOverdueBackup) {
               ::testing::ElementsAre(kPrimary, kBackup, kSpare, kRemote));
 }
 
+TEST_F(PathSelectionTest, BackupSharesThePrimarysMachineOnlyIfNoOtherWorks) {
+  get_path(kPrimary).machine = get_path(kBackup).machine = 1;
+  get_path(kSpare).machine = 2;
+  EXPECT_THAT(list_required_relays(paths_), ::testing::ElementsAre(kPrimary, kSpare, kRemote));
+  get_path(kSpare).reachability = kResponsive;
+  EXPECT_EQ(make_plan().relays, (PublishedRelays{kPrimary, kSpare, kRemote}));
+  get_path(kSpare).reachability = kDown;
+  EXPECT_THAT(list_required_relays(paths_),
+              ::testing::ElementsAre(kPrimary, kSpare, kBackup, kRemote));
+}
+
 TEST_F(PathSelectionTest, WorkingRelayIsLeftOnlyForOneThatHasJustAnswered) {
   policy_.published_relays = {kBackup, kPrimary, kRemote};
   get_path(kPrimary).is_held_down = true;

@@ -69,5 +69,52 @@ TEST(TopologyTest, BackupsOfOneRelaySpreadOverItsSite) {
   for (const auto& [relay, count] : backup_counts) EXPECT_NEAR(count, 115, 45);
 }
 
+// Three machines with four relays and four gateways each.
+cluster::ClusterConfig create_machine_config() {
+  cluster::ClusterConfig config{.sites = {{"site"}}};
+  for (uint16_t index = 0; index < 12; ++index) {
+    const cluster::NodeAddress address{SocketAddress::from_ipv4(0x0a000001 + index / 4, 1 + index)};
+    config.relays.push_back({.id = RelayId(index + 1), .site = "site", .client_address = address});
+    config.gateways.push_back({"gateway-" + std::to_string(index), "site", address});
+  }
+  return config;
+}
+
+TEST(TopologyTest, BackupsOfOneRelaySpreadOverTheOtherMachines) {
+  const Topology topology(create_machine_config());
+  std::map<RelayId, int> backup_counts;
+  for (int call = 0; call < 24'000; ++call) {
+    const std::vector<RelayId> ranking =
+        topology.rank_relays(0, hash_call_name(std::to_string(call)));
+    ASSERT_NE(topology.find_machine(ranking[0]), topology.find_machine(ranking[1]));
+    if (ranking[0] == RelayId{1}) ++backup_counts[ranking[1]];
+  }
+  ASSERT_EQ(backup_counts.size(), 8);
+  for (const auto& [relay, count] : backup_counts) EXPECT_NEAR(count, 250, 60);
+}
+
+TEST(TopologyTest, StandbysOfOneGatewaySpreadOverTheOtherMachines) {
+  const Topology topology(create_machine_config());
+  std::map<std::string, int> standby_counts;
+  for (int call = 0; call < 24'000; ++call) {
+    const auto ranking = topology.rank_gateways(0, hash_call_name(std::to_string(call)));
+    ASSERT_NE(ranking[0]->get_machine(), ranking[1]->get_machine());
+    if (ranking[0]->name == "gateway-0") ++standby_counts[ranking[1]->name];
+  }
+  ASSERT_EQ(standby_counts.size(), 8);
+  for (const auto& [gateway, count] : standby_counts) EXPECT_NEAR(count, 250, 60);
+}
+
+TEST(TopologyTest, RemovalOfAGatewayMovesOnlyItsCalls) {
+  cluster::ClusterConfig config = create_machine_config();
+  const Topology previous(config);
+  config.gateways.erase(config.gateways.begin());
+  const Topology next(config);
+  for (uint64_t hash = 0; hash < 1000; ++hash) {
+    const std::string& name = previous.rank_gateways(0, hash)[0]->name;
+    EXPECT_EQ(next.rank_gateways(0, hash)[0]->name == name, name != "gateway-0");
+  }
+}
+
 }  // namespace
 }  // namespace listcast::topology
