@@ -7,6 +7,7 @@ using nlohmann::json;
 
 // For this long, a change of the receivers waits for the pending answer.
 constexpr Duration kAnswerTimeout = 1s;
+constexpr Duration kShortJoinTimeout = 1s;
 // Above the SSRC of the feedback.
 constexpr uint32_t kMinSsrc = 2;
 // Indexed by is_video.
@@ -19,16 +20,16 @@ json create_failure(const char* code) {
 }  // namespace
 
 GatewayConnection::GatewayConnection(Page& page, const Room& room, const TimePoint& tick_time,
-                                     MediaListener& listener, std::string gateway_url,
+                                     MediaListener& listener, const Candidates& candidates,
                                      json first_message)
     : page_(page),
       room_(room),
       tick_time_(tick_time),
       listener_(listener),
       first_message_(std::move(first_message)),
-      websocket_(page.network.open_websocket(gateway_url)),
+      race_(tick_time, page.network, candidates),
       port_(page.network.open_udp_port()),
-      url(std::move(gateway_url)),
+      url(candidates.urls.at(0)),
       media(*port_, *this, page.random, kMinSsrc + page.random.draw_below(INT32_MAX)),
       liveness(tick_time) {}
 
@@ -52,26 +53,37 @@ void GatewayConnection::synchronize_room() {
 
 std::optional<json> GatewayConnection::take_message() {
   if (has_dtls_failed_) return create_failure("media_unreachable");
-  while (const std::optional<WebSocketEvent> event = websocket_->take_event()) {
-    if (event->kind == WebSocketEvent::Kind::kOpen) {
-      handle_open();
-    } else if (event->kind == WebSocketEvent::Kind::kClose) {
-      is_open_ = false;
-      return create_failure("unreachable");
-    } else {
-      json message = json::parse(event->text);
-      apply_message(message);
-      return message;
-    }
+  if (!websocket_) {
+    std::optional<SocketRace::Attempt> attempt = race_.poll_result(tick_time_);
+    if (!attempt) return {};
+    url = attempt->url;
+    if (!attempt->socket) return create_failure("unreachable");
+    adopt_socket(std::move(*attempt));
+    return json{{"type", "open"}};
   }
-  return {};
+  const std::optional<WebSocketEvent> event = websocket_->take_event();
+  if (!event) return {};
+  if (event->kind == WebSocketEvent::Kind::kClose) {
+    is_open_ = false;
+    return create_failure("unreachable");
+  }
+  json message = json::parse(event->text);
+  apply_message(message);
+  return message;
 }
 
-void GatewayConnection::handle_open() {
+Duration GatewayConnection::get_join_timeout() const {
+  return has_short_timeout ? std::min(kShortJoinTimeout + open_duration_, kConnectionTimeout)
+                           : kConnectionTimeout;
+}
+
+void GatewayConnection::adopt_socket(SocketRace::Attempt attempt) {
+  websocket_ = std::move(attempt.socket);
+  open_duration_ = tick_time_ - attempt.start_time;
+  liveness.message_time = tick_time_;
   is_open_ = true;
   if (first_message_.at("type") == "join") {
-    const Duration elapsed_time = tick_time_ + kMaxTickDuration - liveness.message_time;
-    first_message_["timeout_ms"] = std::max<int64_t>((kConnectionTimeout - elapsed_time) / 1ms, 0);
+    first_message_["timeout_ms"] = (get_join_timeout() - kMaxTickDuration) / 1ms;
     first_message_["page_id"] = page_.id;
     first_message_["join_count"] = ++page_.join_count;
     open_join = first_message_;
@@ -84,8 +96,10 @@ void GatewayConnection::apply_message(json& message) {
   liveness.message_time = tick_time_;
   const std::string type = message.at("type");
   if (type == "heartbeat") {
-    liveness.add_heartbeat(tick_time_, message.at("silence_ms").get<int64_t>() * 1ms);
-  } else if (type == "resumption") {
+    liveness.add_health_report(tick_time_, message.value("health", ""));
+    if (is_active_)
+      liveness.add_heartbeat(tick_time_, message.at("silence_ms").get<int64_t>() * 1ms);
+  } else if (type == "resumption" || type == "redirect") {
     open_join = nullptr;
   } else if (type == "error") {
     if (message.at("fatal")) open_join = nullptr;

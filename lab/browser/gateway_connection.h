@@ -5,10 +5,10 @@
 #include "lab/browser/network.h"
 #include "lab/browser/peer_connection.h"
 #include "lab/browser/room.h"
+#include "lab/browser/socket_race.h"
 
 namespace listcast::browser {
 
-inline constexpr Duration kConnectionTimeout = 5s;
 // A stall of the page is no evidence against a connection.
 inline constexpr Duration kMaxTickDuration = 250ms;
 
@@ -18,7 +18,8 @@ class GatewayConnection final : private MediaListener {
  public:
   // The references outlive the connection. `tick_time` is the clock of `liveness`.
   GatewayConnection(Page& page, const Room& room, const TimePoint& tick_time,
-                    MediaListener& listener, std::string gateway_url, nlohmann::json first_message);
+                    MediaListener& listener, const Candidates& candidates,
+                    nlohmann::json first_message);
 
   bool is_open() const { return is_open_; }
   // Whether the media connection is established, and no offer is pending.
@@ -29,6 +30,10 @@ class GatewayConnection final : private MediaListener {
   // Returns the newest Room::filter_version that the gateway has applied.
   uint64_t get_applied_filter_version() const { return applied_filter_version_; }
 
+  // How long the gateway may be silent between the opening of the socket and `joined`.
+  Duration get_join_timeout() const;
+  std::vector<SocketRace::Skip> take_skips() { return race_.take_skips(); }
+
   // Sends `request`, a join or a resumption, and from then on the state.
   void activate_connection(nlohmann::json request);
   // Returns false if the WebSocket is not open.
@@ -36,7 +41,7 @@ class GatewayConnection final : private MediaListener {
   // Sends whatever differs from the room, now or after the pending answer.
   void synchronize_room();
   // Returns the next message for the session, after it has been applied here. A failure of the
-  // connection is an `error` that is `fatal`.
+  // connection is an `error` that is `fatal`, and the opening of its socket has the type `open`.
   std::optional<nlohmann::json> take_message();
   void handle_datagram(TimePoint now, TimePoint arrival_time, const SocketAddress& source,
                        ByteView datagram);
@@ -54,7 +59,7 @@ class GatewayConnection final : private MediaListener {
     listener_.handle_target_bit_rate(bits_per_second);
   }
 
-  void handle_open();
+  void adopt_socket(SocketRace::Attempt attempt);
   void apply_message(nlohmann::json& message);
   void send_state();
   void stop_unused_receivers();
@@ -65,7 +70,10 @@ class GatewayConnection final : private MediaListener {
   const TimePoint& tick_time_;
   MediaListener& listener_;
   nlohmann::json first_message_;
+  SocketRace race_;
+  // Null until it has opened.
   std::unique_ptr<WebSocket> websocket_;
+  Duration open_duration_{};
   std::unique_ptr<UdpPort> port_;
   bool is_open_ = false;
   bool is_active_ = false;
@@ -85,7 +93,10 @@ class GatewayConnection final : private MediaListener {
   uint64_t applied_filter_version_ = 0;
 
  public:
-  const std::string url;
+  // Until the socket opens, it is that of the first candidate.
+  std::string url;
+  // Whether another gateway gets the join if this one stays silent for about a second.
+  bool has_short_timeout = false;
   PeerConnection media;
   Liveness liveness;
   // Whether the gateway has made this connection the member.

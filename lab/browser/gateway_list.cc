@@ -23,20 +23,23 @@ std::vector<std::string> list_entry_urls(const std::vector<GatewayEntry>& entrie
   return urls;
 }
 
-// Returns the other gateways of the sender's site, then those of other sites, each in random order,
-// and then the sender.
-std::vector<GatewayEntry> rank_gateways(const nlohmann::json& message, Random& random) {
+struct Announcement {
   GatewayEntry sender;
+  // Those of the sender's site first, and otherwise in the message's order.
   std::vector<GatewayEntry> entries;
+};
+
+Announcement parse_announcement(const nlohmann::json& message) {
+  Announcement result;
   for (const nlohmann::json& gateway : message.at("gateways")) {
-    (gateway.at("name") == message.at("gateway") ? sender : entries.emplace_back()) = {
-        gateway.at("url"), gateway.at("site")};
+    GatewayEntry& entry =
+        result.entries.emplace_back(GatewayEntry{gateway.at("url"), gateway.at("site")});
+    if (gateway.contains("machine")) entry.machine = entry.site + "/" + gateway["machine"].dump();
+    if (gateway.at("name") == message.at("gateway")) result.sender = entry;
   }
-  std::ranges::shuffle(entries, random);
-  std::ranges::stable_sort(entries, {},
-                           [&](const GatewayEntry& entry) { return entry.site != sender.site; });
-  entries.push_back(sender);
-  return entries;
+  std::ranges::stable_partition(
+      result.entries, [&](const GatewayEntry& entry) { return entry.site == result.sender.site; });
+  return result;
 }
 
 }  // namespace
@@ -58,8 +61,10 @@ std::vector<GatewayEntry> GatewayList::rank_entries(TimePoint now) const {
   std::vector<GatewayEntry> entries = entries_;
   std::ranges::stable_sort(entries, {}, [&](const GatewayEntry& entry) {
     const TimePoint own_time = get_failure_time(gateway_failure_times_, entry.url, now);
-    return std::pair(std::max(get_failure_time(site_failure_times_, entry.site, now), own_time),
-                     own_time);
+    return std::pair(
+        std::max({own_time, get_failure_time(group_failure_times_, entry.site, now),
+                  get_failure_time(group_failure_times_, entry.get_machine_key(), now)}),
+        own_time);
   });
   return entries;
 }
@@ -82,23 +87,30 @@ std::vector<std::string> GatewayList::list_urls_across_sites(TimePoint now) cons
   return interleave_sites(rank_entries(now));
 }
 
-std::string GatewayList::get_site(const std::string& url) const {
+GatewayEntry GatewayList::get_entry(const std::string& url) const {
   const auto entry = std::ranges::find(entries_, url, &GatewayEntry::url);
-  return entry == entries_.end() ? url : entry->site;
+  return entry == entries_.end() ? GatewayEntry{url, url} : *entry;
+}
+
+std::string GatewayList::get_site(const std::string& url) const {
+  return get_entry(url).site;
 }
 
 void GatewayList::demote_site(TimePoint now, const std::string& url) {
   demote_gateway(now, url);
-  site_failure_times_[get_site(url)] = now;
+  group_failure_times_[get_site(url)] = now;
 }
 
 void GatewayList::add_failure(TimePoint now, const std::string& url) {
-  const std::string site = get_site(url);
-  const bool is_second_failure = std::ranges::any_of(entries_, [&](const GatewayEntry& other) {
-    return other.url != url && other.site == site &&
-           get_failure_time(gateway_failure_times_, other.url, now) != TimePoint::min();
-  });
-  is_second_failure ? demote_site(now, url) : demote_gateway(now, url);
+  const GatewayEntry entry = get_entry(url);
+  for (const GatewayEntry& other : entries_) {
+    if (other.url == url || other.site != entry.site ||
+        get_failure_time(gateway_failure_times_, other.url, now) == TimePoint::min())
+      continue;
+    const bool is_same_machine = other.get_machine_key() == entry.get_machine_key();
+    group_failure_times_[is_same_machine ? entry.get_machine_key() : entry.site] = now;
+  }
+  demote_gateway(now, url);
 }
 
 void GatewayList::remove_gateway(const std::string& url) {
@@ -114,8 +126,8 @@ void GatewayList::adopt_sites(const nlohmann::json& message) {
   }
 }
 
-void GatewayList::add_gateways(const nlohmann::json& message, Random& random) {
-  for (const GatewayEntry& entry : rank_gateways(message, random)) {
+void GatewayList::add_gateways(const nlohmann::json& message) {
+  for (const GatewayEntry& entry : parse_announcement(message).entries) {
     if (removed_urls_.contains(entry.url) ||
         std::ranges::count(entries_, entry.url, &GatewayEntry::url) > 0)
       continue;
@@ -123,8 +135,26 @@ void GatewayList::add_gateways(const nlohmann::json& message, Random& random) {
   }
 }
 
-void GatewayList::adopt_gateways(const nlohmann::json& message, Random& random) {
-  entries_ = rank_gateways(message, random);
+void GatewayList::follow_redirect(const nlohmann::json& message) {
+  Announcement announcement = parse_announcement(message);
+  std::vector<GatewayEntry>& entries = announcement.entries;
+  std::erase_if(entries, [&](const GatewayEntry& entry) {
+    return entry.site != announcement.sender.site || removed_urls_.contains(entry.url);
+  });
+  for (const GatewayEntry& entry : entries_) {
+    if (std::ranges::count(entries, entry.url, &GatewayEntry::url) == 0) entries.push_back(entry);
+  }
+  entries_ = std::move(entries);
+}
+
+void GatewayList::adopt_gateways(const nlohmann::json& message) {
+  const Announcement announcement = parse_announcement(message);
+  const GatewayEntry& sender = announcement.sender;
+  entries_ = announcement.entries;
+  std::ranges::stable_sort(entries_, {}, [&](const GatewayEntry& entry) {
+    return std::tuple(entry.url == sender.url, entry.site != sender.site,
+                      entry.get_machine_key() == sender.get_machine_key());
+  });
 }
 
 }  // namespace listcast::browser

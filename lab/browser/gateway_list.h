@@ -1,4 +1,4 @@
-// A port of web/client/gateway_list.ts.
+// A port of web/client/gateway_list.ts, for gateways that each have their own URL.
 #pragma once
 
 #include <map>
@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "base/random.h"
+#include "base/time.h"
 
 namespace listcast::browser {
 
@@ -15,13 +15,17 @@ struct GatewayEntry {
   std::string url;
   // The URL, until a gateway has named the site.
   std::string site;
+  // Equal for the gateways that fail together. Empty if it is unknown.
+  std::string machine;
+
+  const std::string& get_machine_key() const { return machine.empty() ? url : machine; }
 };
 
 // Returns the URL of each site's first gateway, then of each site's second, and so on.
 std::vector<std::string> interleave_sites(const std::vector<GatewayEntry>& gateways);
 
-// The gateways that a session can use. Those that have failed come last, and so does a site in
-// which two have failed.
+// The gateways that a session can use. Those that have failed come last, and so does a machine or
+// site on which two have failed.
 class GatewayList {
  public:
   explicit GatewayList(const std::vector<std::string>& urls);
@@ -45,11 +49,13 @@ class GatewayList {
   }
   void remove_gateway(const std::string& url);
 
-  // These take a `joined` or `gateways` message. The first learns the sites of the known URLs. The
-  // second appends the untried gateways, and the third replaces the list.
+  // These take a message with a list. The first learns the sites of the known URLs, and the second
+  // appends the untried gateways. The third puts the sender's site first, and the last replaces the
+  // list.
   void adopt_sites(const nlohmann::json& message);
-  void add_gateways(const nlohmann::json& message, Random& random);
-  void adopt_gateways(const nlohmann::json& message, Random& random);
+  void add_gateways(const nlohmann::json& message);
+  void follow_redirect(const nlohmann::json& message);
+  void adopt_gateways(const nlohmann::json& message);
 
  private:
   struct Retry {
@@ -57,12 +63,14 @@ class GatewayList {
     bool was_urgent = false;
   };
 
+  GatewayEntry get_entry(const std::string& url) const;
   std::vector<GatewayEntry> rank_entries(TimePoint now) const;
 
   // In the order of preference.
   std::vector<GatewayEntry> entries_;
   std::map<std::string, TimePoint> gateway_failure_times_;
-  std::map<std::string, TimePoint> site_failure_times_;
+  // By site, and by the key of a machine.
+  std::map<std::string, TimePoint> group_failure_times_;
   std::map<std::string, Retry> retries_;
   std::set<std::string> removed_urls_;
 };

@@ -12,6 +12,8 @@ constexpr Duration kInterruptionTimeout = 1s;
 constexpr Duration kHandshakeTimeout = 2s;
 constexpr size_t kMaxUnheardTickCount = 6;
 constexpr int kMinAnswerCount = 2;
+constexpr Duration kMinHealthMoveInterval = 10s;
+constexpr Duration kHealthRequestInterval = 500ms;
 constexpr Duration kIsolationReportTimeout = 6s;
 constexpr Duration kMinMoveDelay = 1s;
 constexpr Duration kMaxMoveDelay = 30s;
@@ -22,6 +24,11 @@ void Liveness::add_sample(TimePoint now, bool has_received, bool has_sent) {
   if (has_received) media_time = now;
   if (has_sent) send_times_.push_back(now);
   if (send_times_.size() > kMaxUnheardTickCount) send_times_.pop_front();
+}
+
+void Liveness::add_health_report(TimePoint now, const std::string& new_health) {
+  if (std::exchange(health, new_health) != new_health) health_start_time = now;
+  health_report_time = now;
 }
 
 void Liveness::add_heartbeat(TimePoint now, Duration silence) {
@@ -61,6 +68,21 @@ FailoverAction FailoverPolicy::select_action(TimePoint now, const Liveness& acti
   const bool has_timed_out = now - active.message_time >= kSilenceTimeout ||
                              now - active.media_time >= kRunningGatewayTimeout;
   return is_new || (has_timed_out && answer_count_ >= kMinAnswerCount) ? kUseStandby : kNone;
+}
+
+HealthAction HealthComparison::select_action(TimePoint now, const Liveness& active,
+                                             const Liveness& standby) {
+  using enum HealthAction;
+  if (active.health != "bad" || now < move_time_ + kMinHealthMoveInterval) return kNone;
+  const bool is_answered =
+      request_time_ >= active.health_start_time && standby.health_report_time >= request_time_;
+  if (is_answered && standby.health == "good" && standby.has_media(now)) {
+    move_time_ = now;
+    return kMove;
+  }
+  if (now < request_time_ + kHealthRequestInterval) return kNone;
+  request_time_ = now;
+  return kAskStandby;
 }
 
 void Isolation::add_report(TimePoint now) {

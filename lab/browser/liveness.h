@@ -1,8 +1,10 @@
-// A port of web/client/liveness.ts and isolation.ts. All times are those of a session's ticks.
+// A port of web/client/liveness.ts, health_comparison.ts and isolation.ts. All times are those of a
+// session's ticks.
 #pragma once
 
 #include <deque>
 #include <optional>
+#include <string>
 
 #include "base/time.h"
 
@@ -14,6 +16,7 @@ class Liveness {
   explicit Liveness(TimePoint now) : start_time(now), media_time(now), message_time(now) {}
 
   void add_sample(TimePoint now, bool has_received, bool has_sent);
+  void add_health_report(TimePoint now, const std::string& new_health);
   // The gateway has received no datagram for `silence`.
   void add_heartbeat(TimePoint now, Duration silence);
   // Whether media flows in both directions, as far as a user could notice.
@@ -26,6 +29,10 @@ class Liveness {
   // Whether the DTLS handshake has completed.
   bool is_established = false;
   bool is_uplink_silent = false;
+  // What the gateway has last said of itself, and since when.
+  std::string health;
+  TimePoint health_start_time;
+  TimePoint health_report_time = TimePoint::min();
 
  private:
   std::deque<TimePoint> send_times_;
@@ -44,6 +51,19 @@ class FailoverPolicy {
   std::optional<TimePoint> suspicion_time_;
   // The ticks in which only the standby has received anything, since the active one last did.
   int answer_count_ = 0;
+};
+
+enum class HealthAction : uint8_t { kNone, kAskStandby, kMove };
+
+// Leaves a gateway that reports bad health for a standby that reports good health afterwards.
+class HealthComparison {
+ public:
+  // Called once per tick.
+  HealthAction select_action(TimePoint now, const Liveness& active, const Liveness& standby);
+
+ private:
+  TimePoint request_time_ = TimePoint::min();
+  TimePoint move_time_ = TimePoint::min();
 };
 
 // A period in which the session's gateways reach no other member.

@@ -9,8 +9,9 @@ using nlohmann::json;
 using Codes = std::initializer_list<std::string_view>;
 
 constexpr Duration kTickInterval = 100ms;
-// For a second WebSocket to the active gateway, before the others are tried.
-constexpr Duration kSameGatewayTimeout = 1s;
+// The head start of each gateway over the next: for a join, and while the call has no media.
+constexpr Duration kJoinStagger = 400ms;
+constexpr Duration kUrgentStagger = 200ms;
 constexpr Duration kSignalingTimeout = 15s;
 constexpr Duration kReconnectionTimeout = 60s;
 constexpr Duration kHeartbeatInterval = 1s;
@@ -127,7 +128,10 @@ bool Session::is_urgent() const {
 }
 
 json Session::create_join_request() {
-  if (record_.empty()) return {{"type", "join"}, {"token", options_.token}};
+  if (record_.empty())
+    return {{"type", "join"},
+            {"token", options_.token},
+            {"accepts_redirect", options_.accepts_redirect}};
   return {{"type", "resume"}, {"record", record_}, {"attempt", ++attempt_count_}};
 }
 
@@ -135,15 +139,15 @@ json Session::create_leave_request() {
   return {{"type", "leave"}, {"record", record_}, {"attempt", ++attempt_count_}};
 }
 
-Session::Connection Session::create_connection(const std::string& url, json request) {
-  return std::make_unique<GatewayConnection>(page_, room_, tick_time_, listener_, url,
+Session::Connection Session::create_connection(const Candidates& candidates, json request) {
+  return std::make_unique<GatewayConnection>(page_, room_, tick_time_, listener_, candidates,
                                              std::move(request));
 }
 
 void Session::activate_connection(Connection connection, json request) {
   active_ = std::move(connection);
   active_->activate_connection(std::move(request));
-  listener_.handle_gateway_change(active_->url);
+  if (active_->is_open()) listener_.handle_gateway_change(active_->url);
 }
 
 void Session::synchronize_connections() {
@@ -155,6 +159,10 @@ void Session::synchronize_connections() {
 void Session::read_messages(Connection& connection) {
   while (const std::optional<json> message =
              connection ? connection->take_message() : std::nullopt) {
+    for (const auto& [url, has_failed] : connection->take_skips()) {
+      gateways_.add_failure(tick_time_, url);
+      if (has_failed && record_.empty()) gateways_.remove_gateway(url);
+    }
     if (message->at("type") == "error" && message->at("fatal")) {
       fail_connection(connection, message->at("code"));
     } else if (connection == active_) {
@@ -165,7 +173,16 @@ void Session::read_messages(Connection& connection) {
 
 void Session::handle_message(const json& message) {
   const std::string type = message.at(message.at("type") == "error" ? "code" : "type");
-  if (type == "resumption") {
+  if (type == "open") {
+    listener_.handle_gateway_change(active_->url);
+  } else if (type == "redirect") {
+    listener_.handle_gateway_change("");
+    active_.reset();
+    early_messages_.clear();
+    options_.accepts_redirect = false;
+    gateways_.follow_redirect(message);
+    open_connections();
+  } else if (type == "resumption") {
     adopt_record(message.at("record"));
     for (const json& early_message : std::exchange(early_messages_, {})) {
       handle_message(early_message);
@@ -183,11 +200,11 @@ void Session::handle_message(const json& message) {
   } else if (type == "reachable") {
     isolation_ = {};
   } else if (type == "partitioned") {
-    if (!partition_search_) partition_search_.emplace(tick_time_, page_.network, active_->url);
-    partition_search_->add_report(tick_time_, gateways_.list_urls_across_sites(tick_time_),
+    if (!partition_search_) partition_search_.emplace(tick_time_, page_, active_->url);
+    partition_search_->add_report(tick_time_, message, gateways_.list_urls_across_sites(tick_time_),
                                   record_);
   } else if (type == "joined" || type == "gateways") {
-    gateways_.adopt_gateways(message, page_.random);
+    gateways_.adopt_gateways(message);
     if (type != "joined" || std::exchange(has_reported_join_, true)) return;
     listener_.handle_joined({message.at("member_id"),
                              std::stoull(message.at("call_id").get<std::string>(), nullptr, 16),
@@ -238,17 +255,15 @@ void Session::handle_tick() {
 }
 
 void Session::check_timeouts() {
-  if (standby_) {
-    const bool is_second_socket = active_ && standby_->url == active_->url &&
-                                  !standby_->is_open() && gateways_.get_size() > 1;
-    if (tick_time_ - std::max(standby_->liveness.media_time, standby_->liveness.message_time) >=
-        (is_second_socket ? kSameGatewayTimeout : kConnectionTimeout)) {
-      fail_connection(standby_, "unreachable");
-      retry_time_ = tick_time_;
-    }
+  if (standby_ && standby_->has_sent_request &&
+      tick_time_ - std::max(standby_->liveness.media_time, standby_->liveness.message_time) >=
+          kConnectionTimeout) {
+    fail_connection(standby_, "unreachable");
+    retry_time_ = tick_time_;
   }
-  if (active_ && tick_time_ - active_->liveness.message_time >=
-                     (active_->is_joined ? kSignalingTimeout : kConnectionTimeout)) {
+  if (active_ && active_->has_sent_request &&
+      tick_time_ - active_->liveness.message_time >=
+          (active_->is_joined ? kSignalingTimeout : active_->get_join_timeout())) {
     fail_connection(active_, "unreachable");
   }
 }
@@ -257,27 +272,47 @@ void Session::apply_policy() {
   if (!active_ || record_.empty()) return;
   if (partition_search_ && !partition_search_->is_ongoing(tick_time_)) partition_search_.reset();
   if (partition_search_ && target_url_.empty()) target_url_ = partition_search_->take_target_url();
+  if (!is_urgent() && active_->is_joined)
+    target_url_ = failback_.take_target_url(tick_time_, active_->url, record_);
   const bool has_target = !target_url_.empty();
   const FailoverAction action = policy_.select_action(tick_time_, active_->liveness,
                                                       standby_ ? &standby_->liveness : nullptr);
   if (action == FailoverAction::kUseStandby) {
     fail_connection(active_, "media_unreachable");
   } else if (action == FailoverAction::kReplaceStandby) {
+    const std::string lost_site = standby_ ? gateways_.get_site(standby_->url) : "";
     if (standby_) gateways_.add_failure(tick_time_, standby_->url);
     target_url_.clear();
     standby_.reset();
     failure_count_ = 0;
     retry_time_ = {};
-    // The cause is probably at this end, and the gateway that has worked is the nearest.
-    if (active_->liveness.is_established) open_standby(active_->url);
+    if (active_->liveness.is_established) open_provisional_standby(lost_site);
   } else if (has_target && (!standby_ || standby_->url != target_url_)) {
-    open_standby(target_url_);
+    open_standby({target_url_});
   } else if ((is_draining_ || has_target || isolation_.is_move_due(tick_time_)) && standby_ &&
              standby_->liveness.has_media(tick_time_)) {
     fail_connection(active_, "draining");
-  } else if (standby_ && standby_->url == active_->url && !policy_.is_suspecting() && !has_target) {
-    standby_.reset();
+  } else if (standby_ && !policy_.is_suspecting() && !has_target) {
+    if (standby_->url == active_->url || is_standby_provisional_) return standby_.reset();
+    compare_health();
   }
+}
+
+void Session::compare_health() {
+  const HealthAction action =
+      health_comparison_.select_action(tick_time_, active_->liveness, standby_->liveness);
+  if (action == HealthAction::kAskStandby) standby_->send_message({{"type", "heartbeat"}});
+  if (action == HealthAction::kMove) fail_connection(active_, "media_unreachable");
+}
+
+// The cause is probably at this end, and the gateway that has worked is the nearest.
+void Session::open_provisional_standby(const std::string& lost_site) {
+  std::vector<std::string> urls = gateways_.list_urls_across_sites(tick_time_);
+  std::ranges::stable_sort(urls, {}, [&](const std::string& url) {
+    return std::pair(url != active_->url, gateways_.get_site(url) == lost_site);
+  });
+  open_standby(std::move(urls));
+  is_standby_provisional_ = true;
 }
 
 void Session::check_health() {
@@ -295,19 +330,24 @@ void Session::open_connections() {
   const bool is_suspect = policy_.is_suspecting();
   if (active_ && (record_.empty() || (!active_->is_joined && !is_suspect))) return;
   if (!is_urgent() && tick_time_ < standby_time_) return;
-  for (const std::string& url : gateways_.list_available_urls(tick_time_, is_urgent())) {
-    if (active_ && url == active_->url && !is_suspect) continue;
-    if (active_) return open_standby(url);
-    const json request = create_join_request();
-    return activate_connection(create_connection(url, request), request);
-  }
+  std::vector<std::string> urls = gateways_.list_available_urls(tick_time_, is_urgent());
+  if (active_ && !is_suspect) std::erase(urls, active_->url);
+  if (urls.empty()) return;
+  if (!is_urgent()) urls.resize(1);
+  if (active_) return open_standby(std::move(urls));
+  const json request = create_join_request();
+  Connection connection =
+      create_connection({urls, record_.empty() ? kJoinStagger : kUrgentStagger}, request);
+  connection->has_short_timeout = record_.empty() && urls.size() > 1 && may_abandon_early_;
+  activate_connection(std::move(connection), request);
 }
 
-void Session::open_standby(const std::string& url) {
+void Session::open_standby(std::vector<std::string> urls) {
   standby_renewal_time_ = tick_time_ + kStandbyRenewalInterval;
+  is_standby_provisional_ = false;
   standby_.reset();
-  standby_ =
-      create_connection(url, {{"type", "standby"}, {"record", record_}, {"urgent", is_urgent()}});
+  standby_ = create_connection({std::move(urls), kUrgentStagger},
+                               {{"type", "standby"}, {"record", record_}, {"urgent", is_urgent()}});
 }
 
 void Session::schedule_retry() {
@@ -331,8 +371,7 @@ void Session::fail_connection(Connection& connection, const std::string& code) {
   }
   if (failed->retry_delay) {
     gateways_.postpone_gateway(failed->url, tick_time_ + *failed->retry_delay, is_urgent());
-    if (!announcement_.is_null() && record_.empty())
-      gateways_.add_gateways(announcement_, page_.random);
+    if (!announcement_.is_null() && record_.empty()) gateways_.add_gateways(announcement_);
   }
   announcement_ = nullptr;
   if (!record_.empty()) standby_time_ = tick_time_ + page_.random.draw_duration(0s, kStandbyJitter);
@@ -342,7 +381,10 @@ void Session::fail_connection(Connection& connection, const std::string& code) {
     return schedule_retry();
   }
   // The standby's failures must not delay the replacement of a connection that has worked.
-  if (failed->is_joined && failed->liveness.is_established) failure_count_ = 0;
+  if (failed->is_joined && failed->liveness.is_established) {
+    failure_count_ = 0;
+    failback_.handle_departure(tick_time_, failed->url);
+  }
   listener_.handle_gateway_change("");
   early_messages_.clear();
   is_draining_ = false;
@@ -364,7 +406,11 @@ void Session::handle_failed_join(const GatewayConnection& connection, const std:
     sites_without_directory_.insert(gateways_.get_site(connection.url));
     gateways_.demote_site(tick_time_, connection.url);
   }
-  if (connection.retry_delay) {
+  const bool was_abandoned_early = connection.has_short_timeout && connection.has_sent_request &&
+                                   !connection.is_joined &&
+                                   is_among(code, {"unreachable", "timeout"});
+  may_abandon_early_ &= !was_abandoned_early;
+  if (connection.retry_delay || was_abandoned_early) {
     join_deadline_ = std::min(join_deadline_, tick_time_ + kJoinRetryTimeout);
   } else {
     gateways_.remove_gateway(connection.url);

@@ -14,6 +14,8 @@ struct SessionOptions {
   std::string token;
   // Indexed by is_video.
   std::array<bool, 2> is_published{true, true};
+  // A page does. Without it, the join stays at the first gateway that admits it.
+  bool accepts_redirect = false;
 };
 
 struct Membership {
@@ -70,7 +72,7 @@ class Session {
   bool is_urgent() const;
   nlohmann::json create_join_request();
   nlohmann::json create_leave_request();
-  Connection create_connection(const std::string& url, nlohmann::json request);
+  Connection create_connection(const Candidates& candidates, nlohmann::json request);
   void activate_connection(Connection connection, nlohmann::json request);
   void synchronize_connections();
   void read_messages(Connection& connection);
@@ -83,7 +85,9 @@ class Session {
   void apply_policy();
   void check_health();
   void open_connections();
-  void open_standby(const std::string& url);
+  void compare_health();
+  void open_provisional_standby(const std::string& lost_site);
+  void open_standby(std::vector<std::string> urls);
   void schedule_retry();
 
   void fail_connection(Connection& connection, const std::string& code);
@@ -111,7 +115,11 @@ class Session {
 
   Connection active_;
   Connection standby_;
+  // It was opened because the active connection was suspect, at whichever gateway answered first.
+  bool is_standby_provisional_ = false;
   FailoverPolicy policy_;
+  HealthComparison health_comparison_;
+  Failback failback_{page_};
   Isolation isolation_;
   std::optional<PartitionSearch> partition_search_;
   // A new connection to this gateway replaces the active one as soon as it has media.
@@ -133,6 +141,8 @@ class Session {
   nlohmann::json abandoned_join_;
   // Whether a failed join may have taken effect.
   bool is_join_unresolved_ = false;
+  // Until a gateway has missed the short timeout.
+  bool may_abandon_early_ = true;
   std::set<std::string> sites_without_directory_;
 
   std::optional<Leave> leave_;

@@ -55,7 +55,8 @@ class BrowserClient::Stay final : private browser::SessionListener {
         session(context_.now, client.page_,
                 {list_gateway_urls(context_.machine.layout, client.plan_),
                  create_token(context_.machine, client.participant_, client.call_),
-                 {client.profile_.audio.has_value(), client.profile_.video.has_value()}},
+                 {client.profile_.audio.has_value(), client.profile_.video.has_value()},
+                 /*accepts_redirect=*/true},
                 *this) {}
 
   void change_source(RequestKind kind, uint32_t source) {

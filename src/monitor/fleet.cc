@@ -135,9 +135,9 @@ void Fleet::remove_nodes(const Fleet& previous) {
     removals.push_back(
         std::async(std::launch::async | std::launch::deferred,
                    [node = removed.node, witnesses = list_witnesses(previous, name)] {
-          node->task.reset();
-          node->poller.record_removal(witnesses);
-        }));
+                     node->task.reset();
+                     node->poller.record_removal(witnesses);
+                   }));
   }
   for (std::future<void>& removal : removals) removal.get();
   for (const auto& [name, removed] : previous.removed_nodes_) {

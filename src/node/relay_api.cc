@@ -3,8 +3,8 @@
 #include <mutex>
 #include <nlohmann/json.hpp>
 
-#include "base/token_bucket.h"
 #include "admin/relay_ping.h"
+#include "base/token_bucket.h"
 #include "cluster/reload.h"
 #include "io/clock.h"
 #include "node/relay_metrics.h"

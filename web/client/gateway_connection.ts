@@ -10,11 +10,13 @@ import type {
   JoinParameters,
   OutgoingMessage,
 } from "./protocol.js";
-import { needsProbe, openSignalingSocket, probeGateway } from "./signaling_socket.js";
+import { CONNECTION_TIMEOUT_MS, SocketRace } from "./socket_race.js";
+import type { Candidates } from "./socket_race.js";
 import { MAX_TICK_DURATION_MS } from "./ticker.js";
 import { UplinkProber } from "./uplink_prober.js";
 
-export const CONNECTION_TIMEOUT_MS = 5000;
+// A gateway sends heartbeats as soon as it has a join. The time that the socket took to open is added.
+const SHORT_JOIN_TIMEOUT_MS = 1000;
 // For this long, a change of the receivers waits for the pending answer.
 const ANSWER_TIMEOUT_MS = 1000;
 // With these the directory orders the page's joins, whichever gateways pass them on and when.
@@ -28,6 +30,8 @@ export interface GatewayConnectionHost extends MediaConnectionHost {
   getTimeMs(): number;
   /** An answer is passed on after it has been applied. */
   handleMessage(connection: GatewayConnection, message: GatewayMessage): void;
+  /** As in `SocketRaceHost`. */
+  handleSkip(url: string, hasFailed: boolean): void;
   /** Called once, unless `close` came first. */
   handleFailure(connection: GatewayConnection, error: ListcastError): void;
 }
@@ -46,7 +50,13 @@ export class GatewayConnection {
   openJoin?: JoinParameters;
   /** How long to wait before another request, if the gateway has refused this one for its load. */
   retryDelayMs?: number;
-  // Absent while the gateway is probed.
+  /** The gateway's URL. Until the socket opens, it is that of the first candidate. */
+  url: string;
+  /** Whether another gateway gets the join if this one stays silent for about a second. */
+  hasShortTimeout = false;
+  private openDurationMs = 0;
+  private readonly race: SocketRace;
+  // Absent until it has opened.
   private socket?: WebSocket;
   private abandonSample?: () => void;
   private readonly prober = new UplinkProber();
@@ -58,24 +68,27 @@ export class GatewayConnection {
   private sentState = "";
   private sentSequence = 0;
 
-  /** Throws a DOMException if the page may not connect to `url`, or has too many connections. */
+  /** Throws a DOMException if the page may not connect to the first URL, or has too many connections. */
   constructor(
-    public url: string,
+    candidates: Candidates,
     private firstMessage: BrowserMessage,
     private readonly host: GatewayConnectionHost,
   ) {
-    if (needsProbe(url)) {
-      this.openSocketAfterProbe().catch((error: unknown) =>
-        this.reportFailure("unreachable", String(error)),
-      );
-    } else {
-      this.openSocket();
-    }
+    this.url = candidates.urls[0] ?? "";
+    this.race = new SocketRace(candidates, {
+      getTimeMs: () => host.getTimeMs(),
+      handleOpen: (url, socket, durationMs) => this.adoptSocket(url, socket, durationMs),
+      handleSkip: (url, hasFailed) => host.handleSkip(url, hasFailed),
+      handleFailure: (url, cause) => {
+        this.url = url;
+        this.reportFailure("unreachable", cause);
+      },
+    });
     try {
       this.media = new MediaConnection(host);
     } catch (error) {
       this.negotiation = "closed";
-      this.socket?.close();
+      this.race.close();
       throw error;
     }
     this.liveness = new Liveness(host.getTimeMs());
@@ -114,8 +127,15 @@ export class GatewayConnection {
     this.catchFailure(this.media.updateSenders());
   }
 
-  /** Stops the tracks of a sender that the room has left, also while the WebSocket stalls. */
-  checkAnswerTimeout(): void {
+  /** How long the gateway may be silent between the opening of the socket and `joined`. */
+  getJoinTimeoutMs(): number {
+    const shortTimeoutMs = SHORT_JOIN_TIMEOUT_MS + this.openDurationMs;
+    return Math.min(this.hasShortTimeout ? shortTimeoutMs : Infinity, CONNECTION_TIMEOUT_MS);
+  }
+
+  /** Also stops the tracks of a sender that the room has left, while the WebSocket stalls. */
+  handleTick(): void {
+    this.race.handleTick();
     const isOverdue = this.host.getTimeMs() - this.offerTimeMs >= ANSWER_TIMEOUT_MS;
     if (this.negotiation !== "closed" && isOverdue) this.media.stopUnusedReceivers();
   }
@@ -138,7 +158,8 @@ export class GatewayConnection {
   /** Ends the media and all events, and leaves the socket to the caller. */
   releaseSocket(): WebSocket | undefined {
     this.negotiation = "closed";
-    if (this.socket) this.socket.onopen = this.socket.onmessage = this.socket.onclose = null;
+    this.race.close();
+    if (this.socket) this.socket.onmessage = this.socket.onclose = null;
     this.media.peerConnection.close();
     this.abandonSample?.();
     return this.socket;
@@ -156,35 +177,24 @@ export class GatewayConnection {
     this.host.handleFailure(this, new ListcastError(code, `gateway ${this.url}: ${cause}`));
   }
 
-  private openSocket(): void {
-    this.socket = openSignalingSocket(this.url);
-    this.socket.onopen = () => {
-      if (this.firstMessage.type === "join") {
-        // TCP can deliver a join after the session has abandoned it and joined elsewhere.
-        this.firstMessage.timeout_ms = this.getRemainingMs();
-        this.openJoin = this.firstMessage;
-        this.firstMessage.page_id = PAGE_ID;
-        this.firstMessage.join_count = ++joinCount;
-      }
-      this.hasSentRequest = this.sendMessage(this.firstMessage);
-      this.synchronize();
-    };
-    this.socket.onmessage = ({ data }: MessageEvent<string>) => {
+  private adoptSocket(url: string, socket: WebSocket, openDurationMs: number): void {
+    this.url = url;
+    this.socket = socket;
+    this.openDurationMs = openDurationMs;
+    this.liveness.messageTimeMs = this.host.getTimeMs();
+    socket.onmessage = ({ data }: MessageEvent<string>) => {
       this.catchFailure(this.handleMessage(data));
     };
-    this.socket.onclose = () => this.reportFailure("unreachable", "the WebSocket closed");
-  }
-
-  private async openSocketAfterProbe(): Promise<void> {
-    const isReachable = await probeGateway(this.url, CONNECTION_TIMEOUT_MS);
-    if (!isReachable) this.reportFailure("unreachable", "it answers no HTTP request");
-    else if (this.negotiation !== "closed") this.openSocket();
-  }
-
-  /** Returns a lower bound of the time until the session abandons a silent connection. */
-  private getRemainingMs(): number {
-    const elapsedMs = this.host.getTimeMs() + MAX_TICK_DURATION_MS - this.liveness.messageTimeMs;
-    return Math.max(0, Math.floor(CONNECTION_TIMEOUT_MS - elapsedMs));
+    socket.onclose = () => this.reportFailure("unreachable", "the WebSocket closed");
+    if (this.firstMessage.type === "join") {
+      // TCP can deliver a join after the session has abandoned it and joined elsewhere.
+      this.firstMessage.timeout_ms = this.getJoinTimeoutMs() - MAX_TICK_DURATION_MS;
+      this.openJoin = this.firstMessage;
+      this.firstMessage.page_id = PAGE_ID;
+      this.firstMessage.join_count = ++joinCount;
+    }
+    this.hasSentRequest = this.sendMessage(this.firstMessage);
+    this.synchronize();
   }
 
   private sendState(): void {
@@ -226,7 +236,7 @@ export class GatewayConnection {
   private async handleMessage(text: string): Promise<void> {
     const nowMs = (this.liveness.messageTimeMs = this.host.getTimeMs());
     const message = JSON.parse(text) as GatewayMessage;
-    if (message.type === "resumption" || (message.type === "error" && message.fatal))
+    if (["resumption", "redirect"].includes(message.type) || ("fatal" in message && message.fatal))
       this.openJoin = undefined;
     if (
       message.type === "error" &&
@@ -235,7 +245,11 @@ export class GatewayConnection {
       this.retryDelayMs = message.retry_after_ms;
       return this.reportFailure(message.code, message.message);
     }
-    if (message.type === "heartbeat") return this.liveness.addHeartbeat(nowMs, message.silence_ms);
+    if (message.type === "heartbeat") {
+      this.liveness.addHealthReport(nowMs, message.health);
+      if (this.isActive) this.liveness.addHeartbeat(nowMs, message.silence_ms);
+      return;
+    }
     if (message.type === "joined") this.isJoined = true;
     if (message.type === "confirm_join") this.sendMessage({ type: "join_confirmation" });
     if (message.type === "state_applied") this.appliedVersion = message.version;

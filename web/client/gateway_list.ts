@@ -4,9 +4,11 @@ import type { Gateway } from "./protocol.js";
 const FAILURE_RETENTION_MS = 60_000;
 
 interface Entry {
+  /** With `#` and the gateway's name, if others have the same URL. */
   url: string;
   /** The URL, until a gateway has named the site. */
   site: string;
+  machine?: number;
 }
 
 /** Returns the URL of each site's first gateway, then of each site's second, and so on. */
@@ -22,37 +24,45 @@ export function interleaveSites(gateways: Entry[]): string[] {
     .map(({ url }) => url);
 }
 
-/**
- * Splits the list of the gateway `name`, which `url` reaches. Prefers its site, in random order, and
- * never gives up TLS.
- */
-function rankGateways(
-  url: string,
-  name: string,
-  gateways: Gateway[],
-): { current: Entry; others: Entry[] } {
-  const scheme = url.startsWith("https:") ? "https:" : "http";
-  const current = gateways.find((gateway) => gateway.name === name);
-  const currentUrl = current?.url.startsWith(scheme) ? current.url : url;
-  const others = gateways
-    .filter((gateway) => gateway.url.startsWith(scheme) && gateway.url !== currentUrl)
-    .map((gateway) => ({
-      ...gateway,
-      rank: Math.random() + (gateway.site === current?.site ? 0 : 1),
-    }))
-    .sort((first, second) => first.rank - second.rank);
-  return { current: { url: currentUrl, site: current?.site ?? currentUrl }, others };
+/** Identifies the gateways that fail together with `entry`. */
+function getMachineKey({ url, site, machine }: Entry): string {
+  return machine === undefined ? url : `${site}/${machine}`;
 }
 
 /**
- * The gateways that a session can use. Those that have failed come last, and so does a site in
- * which two have failed, because a site can have dozens and each silent one costs a timeout.
+ * Converts the list of the gateway `name`, which `url` reaches, and keeps its order within that
+ * gateway's site and outside it. It never gives up TLS.
+ */
+function convertGateways(
+  url: string,
+  name: string,
+  gateways: Gateway[],
+): { current: Entry; entries: Entry[] } {
+  const scheme = url.startsWith("https:") ? "https:" : "http";
+  const entries: Entry[] = [];
+  let current: Entry = { url, site: url };
+  for (const gateway of gateways) {
+    const isShared = gateways.some((other) => other !== gateway && other.url === gateway.url);
+    const entry = { ...gateway, url: isShared ? `${gateway.url}#${gateway.name}` : gateway.url };
+    const isUsable = gateway.url.startsWith(scheme);
+    if (gateway.name === name) current = isUsable ? entry : Object.assign(entry, { url });
+    if (isUsable || entry === current) entries.push(entry);
+  }
+  const rankSite = ({ site }: Entry): number => (site === current.site ? 0 : 1);
+  entries.sort((first, second) => rankSite(first) - rankSite(second));
+  return { current, entries };
+}
+
+/**
+ * The gateways that a session can use. Those that have failed come last, and so does a machine or
+ * site on which two have failed, because it can have dozens and each silent one costs a delay.
  */
 export class GatewayList {
   // In the order of preference.
   private entries: Entry[];
   private readonly gatewayFailureTimesMs = new Map<string, number>();
-  private readonly siteFailureTimesMs = new Map<string, number>();
+  // By site, and by the key of a machine.
+  private readonly groupFailureTimesMs = new Map<string, number>();
   // Of the gateways that are full. One without room for a standby may have room for a member.
   private readonly retryTimes = new Map<string, { timeMs: number; wasUrgent: boolean }>();
   private readonly removedUrls = new Set<string>();
@@ -72,9 +82,14 @@ export class GatewayList {
   listUrls(): string[] {
     const minTimeMs = this.getTimeMs() - FAILURE_RETENTION_MS;
     return this.entries
-      .map(({ url, site }) => {
+      .map((entry) => {
+        const { url, site } = entry;
         const ownTimeMs = Math.max(this.gatewayFailureTimesMs.get(url) ?? minTimeMs, minTimeMs);
-        const timeMs = Math.max(this.siteFailureTimesMs.get(site) ?? minTimeMs, ownTimeMs);
+        const timeMs = Math.max(
+          ownTimeMs,
+          this.groupFailureTimesMs.get(site) ?? minTimeMs,
+          this.groupFailureTimesMs.get(getMachineKey(entry)) ?? minTimeMs,
+        );
         return { url, ownTimeMs, timeMs };
       })
       .sort((first, second) => first.timeMs - second.timeMs || first.ownTimeMs - second.ownTimeMs)
@@ -94,11 +109,18 @@ export class GatewayList {
   }
 
   listUrlsAcrossSites(): string[] {
-    return interleaveSites(this.listUrls().map((url) => ({ url, site: this.getSite(url) })));
+    return interleaveSites(this.listUrls().map((url) => this.getEntry(url)));
   }
 
   getSite(url: string): string {
-    return this.entries.find((entry) => entry.url === url)?.site ?? url;
+    return this.getEntry(url).site;
+  }
+
+  /** Whether a standby on `machine` fails together with `activeUrl`, and the site has a better one. */
+  isAvoidableMachine(activeUrl: string, machine?: number): boolean {
+    const active = this.getEntry(activeUrl);
+    const best = this.getEntry(this.listUrls()[0] ?? activeUrl);
+    return machine === active.machine && best.site === active.site && best.machine !== machine;
   }
 
   /** For a gateway that has failed for a reason of its own, such as a drain. */
@@ -108,20 +130,23 @@ export class GatewayList {
 
   demoteSite(url: string): void {
     this.demoteGateway(url);
-    this.siteFailureTimesMs.set(this.getSite(url), this.getTimeMs());
+    this.groupFailureTimesMs.set(this.getSite(url), this.getTimeMs());
   }
 
   /** For a failure that the gateway's site may share. */
   addFailure(url: string): void {
     const minTimeMs = this.getTimeMs() - FAILURE_RETENTION_MS;
-    const isSecondFailure = this.entries.some(
+    const entry = this.getEntry(url);
+    const failedEntries = this.entries.filter(
       (other) =>
         other.url !== url &&
-        other.site === this.getSite(url) &&
+        other.site === entry.site &&
         (this.gatewayFailureTimesMs.get(other.url) ?? minTimeMs) > minTimeMs,
     );
-    if (isSecondFailure) this.demoteSite(url);
-    else this.demoteGateway(url);
+    const machineKey = getMachineKey(entry);
+    this.demoteGateway(url);
+    if (failedEntries.some((other) => getMachineKey(other) !== machineKey)) this.demoteSite(url);
+    else if (failedEntries.length > 0) this.groupFailureTimesMs.set(machineKey, this.getTimeMs());
   }
 
   removeGateway(url: string): void {
@@ -141,17 +166,36 @@ export class GatewayList {
   /** Appends the untried gateways in the list of the gateway `name`, which `url` reaches. */
   addGateways(url: string, name: string, gateways: Gateway[]): void {
     const knownUrls = new Set([...this.removedUrls, ...this.entries.map((entry) => entry.url)]);
-    const { others } = rankGateways(url, name, gateways);
-    this.entries.push(...others.filter((other) => !knownUrls.has(other.url)));
+    const { current, entries } = convertGateways(url, name, gateways);
+    this.entries.push(...entries.filter((other) => other !== current && !knownUrls.has(other.url)));
+  }
+
+  /** Puts the site of the gateway `name`, which `url` reaches, first, in the order of its list. */
+  followRedirect(url: string, name: string, gateways: Gateway[]): void {
+    const { current, entries } = convertGateways(url, name, gateways);
+    // The page may be unable to reach the gateways' own URLs.
+    if (!current.url.includes("#")) current.url = url;
+    const siteEntries = entries.filter(
+      (entry) => entry.site === current.site && !this.removedUrls.has(entry.url),
+    );
+    const isOther = (entry: Entry): boolean => siteEntries.every((own) => own.url !== entry.url);
+    this.entries = [...siteEntries, ...this.entries.filter(isOther)];
   }
 
   /**
    * Replaces the list with that of the gateway `name`, which `url` reaches, and returns that
-   * gateway's URL.
+   * gateway's URL. The other machines of its site come first.
    */
   adoptGateways(url: string, name: string, gateways: Gateway[]): string {
-    const { current, others } = rankGateways(url, name, gateways);
-    this.entries = [...others, current];
+    const { current, entries } = convertGateways(url, name, gateways);
+    const rankEntry = (entry: Entry): number =>
+      entry.site !== current.site ? 2 : Number(getMachineKey(entry) === getMachineKey(current));
+    const others = entries.filter((entry) => entry.url !== current.url);
+    this.entries = [...others.sort((first, second) => rankEntry(first) - rankEntry(second)), current];
     return current.url;
+  }
+
+  private getEntry(url: string): Entry {
+    return this.entries.find((entry) => entry.url === url) ?? { url, site: url };
   }
 }

@@ -1,6 +1,8 @@
-import { CONNECTION_TIMEOUT_MS, GatewayConnection } from "./gateway_connection.js";
+import { Failback } from "./failback.js";
+import { GatewayConnection } from "./gateway_connection.js";
 import type { GatewayConnectionHost } from "./gateway_connection.js";
 import { GatewayList } from "./gateway_list.js";
+import { HealthComparison } from "./health_comparison.js";
 import { Isolation } from "./isolation.js";
 import { JoinAttempts } from "./join_attempts.js";
 import { cancelJoin, Leave, sendLeaveBeacons } from "./leave.js";
@@ -8,10 +10,13 @@ import { FailoverPolicy } from "./liveness.js";
 import { PartitionSearch } from "./partition_search.js";
 import { ListcastError } from "./protocol.js";
 import type { BrowserMessage, GatewayMessage, JoinParameters } from "./protocol.js";
+import { CONNECTION_TIMEOUT_MS } from "./socket_race.js";
+import type { Candidates } from "./socket_race.js";
 import { Ticker } from "./ticker.js";
 
-// For a second WebSocket to the active gateway, before the others are tried.
-const SAME_GATEWAY_TIMEOUT_MS = 1000;
+// The head start of each gateway over the next: for a join, and while the call has no media.
+const JOIN_STAGGER_MS = 400;
+const URGENT_STAGGER_MS = 200;
 // At 10% loss, TCP stalls for seconds. Media does not need it, but the state and the chat do.
 const SIGNALING_TIMEOUT_MS = 15_000;
 const MEDIA_WARNING_TIMEOUT_MS = 4000;
@@ -57,7 +62,7 @@ export interface Departure {
 
 export interface GatewaySessionHost extends Omit<
   GatewayConnectionHost,
-  "getTimeMs" | "handleFailure"
+  "getTimeMs" | "handleSkip" | "handleFailure"
 > {
   /** Called repeatedly, once the session has joined. */
   handleHealth(hasMedia: boolean): void;
@@ -76,6 +81,11 @@ export class GatewaySession {
   private policy = new FailoverPolicy();
   private isolation = new Isolation();
   private partitionSearch?: PartitionSearch;
+  private readonly healthComparison = new HealthComparison();
+  private readonly failback = new Failback();
+  // Opened because the active connection was suspect, at whichever gateway answered first.
+  private provisionalStandby?: GatewayConnection;
+  private activeName = "";
   // A new connection to this gateway replaces the active one as soon as it has media.
   private targetUrl?: string;
   // The latest join whose connection has failed before the gateway's final answer.
@@ -124,6 +134,10 @@ export class GatewaySession {
       ...host,
       getTimeMs: () => this.ticker.nowMs,
       handleMessage: (connection, message) => this.handleMessage(connection, message),
+      handleSkip: (url, hasFailed) => {
+        this.gateways.addFailure(url);
+        if (hasFailed && !this.record) this.gateways.removeGateway(url);
+      },
       handleFailure: (connection, error) => this.handleFailure(connection, error),
     };
     queueMicrotask(() => this.openConnections());
@@ -198,7 +212,7 @@ export class GatewaySession {
     const { record, token } = this;
     return record
       ? { type: "resume", record, attempt: ++this.attemptCount }
-      : { type: "join", token };
+      : { type: "join", token, accepts_redirect: this.joinAttempts.acceptsRedirect };
   }
 
   private createLeaveRequest(): BrowserMessage {
@@ -223,22 +237,19 @@ export class GatewaySession {
   private checkTimeouts(): void {
     const { active, standby } = this;
     const { nowMs } = this.ticker;
-    active?.checkAnswerTimeout();
-    standby?.checkAnswerTimeout();
-    if (standby) {
+    active?.handleTick();
+    standby?.handleTick();
+    if (standby?.hasSentRequest) {
       const { mediaTimeMs, messageTimeMs } = standby.liveness;
-      const isSecondSocket =
-        standby.url === active?.url && !standby.isOpen() && this.gateways.size > 1;
-      const timeoutMs = isSecondSocket ? SAME_GATEWAY_TIMEOUT_MS : CONNECTION_TIMEOUT_MS;
-      if (nowMs - Math.max(mediaTimeMs, messageTimeMs) >= timeoutMs) {
-        standby.reportFailure("unreachable", `nothing has arrived for ${timeoutMs} ms`);
+      if (nowMs - Math.max(mediaTimeMs, messageTimeMs) >= CONNECTION_TIMEOUT_MS) {
+        standby.reportFailure("unreachable", `nothing has arrived for ${CONNECTION_TIMEOUT_MS} ms`);
         this.retryTimeMs = nowMs;
       }
     }
-    const timeoutMs = active?.isJoined ? SIGNALING_TIMEOUT_MS : CONNECTION_TIMEOUT_MS;
-    if (active && nowMs - active.liveness.messageTimeMs >= timeoutMs) {
+    if (!active?.hasSentRequest) return;
+    const timeoutMs = active.isJoined ? SIGNALING_TIMEOUT_MS : active.getJoinTimeoutMs();
+    if (nowMs - active.liveness.messageTimeMs >= timeoutMs)
       active.reportFailure("unreachable", `no message has arrived for ${timeoutMs} ms`);
-    }
   }
 
   private applyPolicy(): void {
@@ -248,6 +259,8 @@ export class GatewaySession {
     if (!this.partitionSearch?.isOngoing(nowMs)) this.partitionSearch = undefined;
     this.targetUrl ??= this.partitionSearch?.takeTargetUrl();
     if (active.media.takeRenewalRequest()) this.targetUrl ??= active.url;
+    if (!this.isUrgent() && active.isJoined)
+      this.targetUrl = this.failback.takeTargetUrl(nowMs, active.url, this.record);
     const { targetUrl } = this;
     const action = this.policy.selectAction(nowMs, active.liveness, standby?.liveness);
     if (action === "use_standby") {
@@ -257,19 +270,46 @@ export class GatewaySession {
       this.targetUrl = undefined;
       this.closeStandby();
       this.failureCount = this.retryTimeMs = 0;
-      // The cause is probably at this end, and the gateway that has worked is the nearest.
-      if (active.liveness.isEstablished) this.openStandby(active.url, this.record);
+      if (active.liveness.isEstablished) this.openProvisionalStandby(active, standby, this.record);
     } else if (targetUrl && standby?.url !== targetUrl) {
       this.closeStandby();
-      this.openStandby(targetUrl, this.record);
+      this.openStandby([targetUrl], this.record);
     } else if (
       (this.isDraining || targetUrl || this.isolation.isMoveDue(nowMs)) &&
       standby?.liveness.hasMedia(nowMs)
     ) {
       active.reportFailure("draining", "it has asked the browser to move");
-    } else if (standby?.url === active.url && this.policy.suspicionTimeMs === undefined) {
-      if (!targetUrl) this.closeStandby();
+    } else if (standby && !targetUrl && this.policy.suspicionTimeMs === undefined) {
+      if (standby.url === active.url || standby === this.provisionalStandby) this.closeStandby();
+      else this.compareHealth(active, standby);
     }
+  }
+
+  private compareHealth(active: GatewayConnection, standby: GatewayConnection): void {
+    const { nowMs } = this.ticker;
+    const action = this.healthComparison.selectAction(nowMs, active.liveness, standby.liveness);
+    if (action === "ask_standby") standby.sendMessage({ type: "heartbeat" });
+    if (action === "move") active.reportFailure("media_unreachable", "it is slow, or has no relay");
+  }
+
+  /**
+   * The cause is probably at this end, and the gateway that has worked is the nearest. Otherwise
+   * the silence of both connections means the loss of their site.
+   */
+  private openProvisionalStandby(
+    active: GatewayConnection,
+    silentStandby: GatewayConnection | undefined,
+    record: string,
+  ): void {
+    const { gateways } = this;
+    const lostSite = silentStandby && gateways.getSite(silentStandby.url);
+    const rankUrl = (url: string): number => Number(gateways.getSite(url) === lostSite);
+    const otherUrls = gateways
+      .listUrlsAcrossSites()
+      .filter((url) => url !== active.url)
+      .sort((first, second) => rankUrl(first) - rankUrl(second));
+    this.openStandby([active.url, ...otherUrls], record);
+    this.provisionalStandby = this.standby;
   }
 
   private reportHealth(): void {
@@ -305,36 +345,40 @@ export class GatewaySession {
     if (this.isClosed || this.ticker.nowMs < this.retryTimeMs || (active && this.standby)) return;
     const isSuspect = this.policy.suspicionTimeMs !== undefined;
     if (!this.isUrgent() && this.ticker.nowMs < this.standbyTimeMs) return;
-    const url = this.gateways
+    const urls = this.gateways
       .listAvailableUrls(this.isUrgent())
-      .find((other) => isSuspect || other !== active?.url);
+      .filter((other) => isSuspect || other !== active?.url);
+    const [url] = urls;
     if (url === undefined) return;
     if (!active) {
       const request = this.createJoinRequest();
-      const connection = this.createConnection(url, request);
+      const staggerMs = record ? URGENT_STAGGER_MS : JOIN_STAGGER_MS;
+      const connection = this.createConnection({ urls, staggerMs }, request);
       if (connection instanceof ListcastError) return this.handleActiveFailure(url, connection);
       this.active = connection;
+      connection.hasShortTimeout = !record && urls.length > 1 && this.joinAttempts.mayAbandonEarly;
       connection.activate(request);
     } else if (record && (active.isJoined || isSuspect)) {
-      this.openStandby(url, record);
+      this.openStandby(this.isUrgent() ? urls : [url], record);
     }
   }
 
-  private openStandby(url: string, record: string): void {
+  private openStandby(urls: string[], record: string): void {
     this.standbyRenewalTimeMs = this.ticker.nowMs + STANDBY_RENEWAL_INTERVAL_MS;
     const request = { type: "standby", record, urgent: this.isUrgent() } as const;
-    const connection = this.createConnection(url, request);
+    const connection = this.createConnection({ urls, staggerMs: URGENT_STAGGER_MS }, request);
     if (connection instanceof ListcastError) this.scheduleRetry();
     else this.standby = connection;
   }
 
   private createConnection(
-    url: string,
+    candidates: Candidates,
     request: BrowserMessage,
   ): GatewayConnection | ListcastError {
     try {
-      return new GatewayConnection(url, request, this.connectionHost);
+      return new GatewayConnection(candidates, request, this.connectionHost);
     } catch (error) {
+      const [url = ""] = candidates.urls;
       this.gateways.demoteGateway(url);
       return new ListcastError("unreachable", `gateway ${url}: ${String(error)}`);
     }
@@ -350,8 +394,16 @@ export class GatewaySession {
   }
 
   private handleMessage(connection: GatewayConnection, message: GatewayMessage): void {
+    if (message.type === "standby_ready") return this.checkStandby(connection, message);
     if (connection !== this.active) return;
-    if (message.type === "resumption") {
+    if (message.type === "redirect") {
+      connection.close();
+      this.active = undefined;
+      this.earlyMessages = [];
+      this.joinAttempts.acceptsRedirect = false;
+      this.gateways.followRedirect(connection.url, message.gateway, message.gateways);
+      this.openConnections();
+    } else if (message.type === "resumption") {
       this.adoptRecord(message.record);
       for (const early of this.earlyMessages.splice(0)) this.handleMessage(connection, early);
     } else if (!this.record && message.type === "gateways") {
@@ -366,20 +418,40 @@ export class GatewaySession {
       this.handleIsolation(connection, new ListcastError(message.code, message.message));
     } else if (message.type === "partitioned") {
       const { nowMs } = this.ticker;
+      const urls = this.gateways.listUrlsAcrossSites();
       this.partitionSearch ??= new PartitionSearch(connection.url, nowMs);
-      this.partitionSearch.addReport(nowMs, this.gateways.listUrlsAcrossSites(), this.record);
+      this.partitionSearch.addReport(nowMs, message, urls, this.record);
     } else if (message.type === "reachable") {
       this.isolation = new Isolation();
     } else {
-      if (message.type === "joined" || message.type === "gateways")
-        connection.url = this.gateways.adoptGateways(
-          connection.url,
-          message.gateway,
-          message.gateways,
-        );
+      if (message.type === "joined" || message.type === "gateways") {
+        const { gateway, gateways } = message;
+        this.activeName = gateway;
+        connection.url = this.gateways.adoptGateways(connection.url, gateway, gateways);
+      }
       this.host.handleMessage(connection, message);
       if (message.type === "joined") this.reportHealth();
     }
+  }
+
+  /** A load balancer that ignores the name can pass the standby to any gateway. */
+  private checkStandby(
+    connection: GatewayConnection,
+    { gateway, machine }: GatewayMessage & { type: "standby_ready" },
+  ): void {
+    const { active } = this;
+    const [, requestedName] = connection.url.split("#");
+    if (connection !== this.standby || !active || !requestedName || !gateway) return;
+    if (gateway === requestedName || this.policy.suspicionTimeMs !== undefined) return;
+    const isUseless =
+      gateway === this.activeName
+        ? connection.url !== active.url
+        : !this.isUrgent() && this.gateways.isAvoidableMachine(active.url, machine);
+    if (!isUseless) return;
+    this.closeStandby();
+    this.targetUrl = undefined;
+    ++this.failureCount;
+    this.scheduleRetry();
   }
 
   private handleIsolation({ url }: GatewayConnection, error: ListcastError): void {
@@ -422,7 +494,10 @@ export class GatewaySession {
     if (this.record) this.standbyTimeMs = this.ticker.nowMs + STANDBY_JITTER_MS * Math.random();
     if (connection === this.active) {
       // The standby's failures must not delay the replacement of a connection that has worked.
-      if (connection.isJoined && connection.liveness.isEstablished) this.failureCount = 0;
+      if (connection.isJoined && connection.liveness.isEstablished) {
+        this.failureCount = 0;
+        this.failback.handleDeparture(this.ticker.nowMs, url);
+      }
       return this.handleActiveFailure(connection.url, error);
     }
     this.standby = this.targetUrl = undefined;
@@ -444,7 +519,12 @@ export class GatewaySession {
     if (!this.record) {
       this.abandonedJoin = active?.openJoin ?? this.abandonedJoin;
       const progress = active?.isJoined ? "saved" : active?.hasSentRequest ? "sent" : "none";
-      const mayRetry = active?.retryDelayMs !== undefined;
+      const wasAbandonedEarly =
+        progress === "sent" &&
+        ["unreachable", "timeout"].includes(error.code) &&
+        (active?.hasShortTimeout ?? false);
+      if (wasAbandonedEarly) joinAttempts.mayAbandonEarly = false;
+      const mayRetry = active?.retryDelayMs !== undefined || wasAbandonedEarly;
       if (joinAttempts.addFailure(url, error, progress, mayRetry) && isRetryable)
         return this.openConnections();
       return this.host.handleEnd(joinAttempts.describeOutcome(error));

@@ -14,6 +14,10 @@ const RETRY_TIMEOUT_MS = 30_000;
 export class JoinAttempts {
   /** The failure of an attempt that may have taken effect. */
   unresolvedError?: ListcastError;
+  /** Until a gateway has named those that the call prefers. */
+  acceptsRedirect = true;
+  /** Until a gateway has missed the short timeout, which a lossy link can cause with each. */
+  mayAbandonEarly = true;
   private readonly sitesWithoutDirectory = new Set<string>();
   private retryDeadlineMs = Infinity;
 

@@ -1,5 +1,5 @@
 import type { BrowserMessage, GatewayMessage } from "./protocol.js";
-import { needsProbe, openSignalingSocket, probeGateway } from "./signaling_socket.js";
+import { formatRequestUrl, needsProbe, openSignalingSocket, probeGateway } from "./signaling_socket.js";
 
 // A gateway that is saving a leave sends heartbeats.
 const SILENCE_TIMEOUT_MS = 3000;
@@ -57,7 +57,7 @@ export async function cancelJoin(socket: WebSocket): Promise<boolean> {
 /** For a page that closes. Firefox has closed its WebSockets by then. */
 export function sendLeaveBeacons(urls: string[], createRequest: () => BrowserMessage): void {
   for (const url of urls.slice(0, BEACON_COUNT))
-    navigator.sendBeacon(`${url}/v1/leave`, JSON.stringify(createRequest()));
+    navigator.sendBeacon(formatRequestUrl(url, "/v1/leave"), JSON.stringify(createRequest()));
 }
 
 /** Ends a membership, through one gateway after another for as long as that takes. */

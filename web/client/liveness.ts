@@ -1,6 +1,8 @@
 // Decides from arriving media whether a gateway works. A gateway sends a datagram at least every
 // 100 ms, also to a standby. All times are those of the session's Ticker.
 
+import type { GatewayHealth } from "./protocol.js";
+
 const SILENCE_TIMEOUT_MS = 375;
 // While heartbeats arrive on the WebSocket, the gateway runs, and random loss is the likelier cause.
 const RUNNING_GATEWAY_TIMEOUT_MS = 750;
@@ -19,6 +21,10 @@ export class Liveness {
   isUplinkSilent = false;
   mediaTimeMs: number;
   messageTimeMs: number;
+  /** What the gateway has last said of itself, and since when. */
+  health?: GatewayHealth;
+  healthStartTimeMs = 0;
+  healthReportTimeMs = -Infinity;
   private readonly sendTimesMs: number[] = [];
 
   constructor(readonly startTimeMs: number) {
@@ -28,6 +34,12 @@ export class Liveness {
   addSample(nowMs: number, hasReceived: boolean, hasSent: boolean): void {
     if (hasReceived) this.mediaTimeMs = nowMs;
     if (hasSent && this.sendTimesMs.push(nowMs) > MAX_UNHEARD_TICK_COUNT) this.sendTimesMs.shift();
+  }
+
+  addHealthReport(nowMs: number, health?: GatewayHealth): void {
+    if (health !== this.health) this.healthStartTimeMs = nowMs;
+    this.health = health;
+    this.healthReportTimeMs = nowMs;
   }
 
   /** The gateway has received no datagram for `silenceMs`. */

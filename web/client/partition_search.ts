@@ -1,38 +1,28 @@
+import { probeCluster } from "./cluster_probe.js";
 import type { GatewayMessage } from "./protocol.js";
-import { needsProbe, openSignalingSocket, probeGateway } from "./signaling_socket.js";
 
-const PROBE_TIMEOUT_MS = 4000;
 const CANDIDATE_COUNT = 3;
 // Between two rounds, the interval is a tenth of the search's age.
 const MAX_ROUND_INTERVAL_MS = 30_000;
+// The rooms of a complete call together read its saved roster at this interval.
+const ROSTER_READ_INTERVAL_MS = 2000;
 // A gateway repeats `partitioned` every second.
 const REPORT_TIMEOUT_MS = 3000;
-
-/** Returns whether a gateway reaches a relay and a directory majority, if it answers. */
-async function probeCluster(url: string, record: string): Promise<boolean | undefined> {
-  if (needsProbe(url) && !(await probeGateway(url, PROBE_TIMEOUT_MS))) return undefined;
-  const socket = openSignalingSocket(url);
-  let timer: number | undefined;
-  const answer = await new Promise<string | void>((resolve) => {
-    timer = setTimeout(() => resolve(), PROBE_TIMEOUT_MS);
-    socket.onopen = () => socket.send(JSON.stringify({ type: "probe", record }));
-    socket.onmessage = ({ data }: MessageEvent<string>) => resolve(data);
-    socket.onclose = () => resolve();
-  });
-  clearTimeout(timer);
-  socket.close();
-  const message = answer ? (JSON.parse(answer) as GatewayMessage) : undefined;
-  return message?.type === "probe_result" ? message.reaches_cluster : undefined;
-}
 
 /**
  * Looks for a gateway that reaches the cluster while the active one does not. A gateway cannot tell
  * its partition from an outage of the other nodes, in which a move would end the media that works.
+ *
+ * A call whose members all hear each other moves only once its saved roster has changed, because
+ * some of them may reach no other gateway.
  */
 export class PartitionSearch {
   private targetUrl?: string;
   private reportTimeMs: number;
   private roundTimeMs = 0;
+  private readTimeMs?: number;
+  // The latest gateway that has read the roster.
+  private readerUrl?: string;
   private isProbing = false;
   private readonly probedUrls = new Set<string>();
 
@@ -56,30 +46,54 @@ export class PartitionSearch {
   }
 
   /** `urls` are all gateways, in the order of preference. */
-  addReport(nowMs: number, urls: string[], record: string): void {
+  addReport(
+    nowMs: number,
+    report: GatewayMessage & { type: "partitioned" },
+    urls: string[],
+    record: string,
+  ): void {
     this.reportTimeMs = nowMs;
-    if (this.isProbing || nowMs < this.roundTimeMs) return;
-    this.roundTimeMs = nowMs + Math.min((nowMs - this.startTimeMs) / 10, MAX_ROUND_INTERVAL_MS);
-    const otherUrls = urls.filter((url) => url !== this.activeUrl);
-    if (otherUrls.every((url) => this.probedUrls.has(url))) this.probedUrls.clear();
-    const candidates = otherUrls.filter((url) => !this.probedUrls.has(url));
-    if (candidates.length > 0) void this.runRound(candidates.slice(0, CANDIDATE_COUNT), record);
+    const { roster_version: rosterVersion, member_count: memberCount = 1 } = report;
+    if (this.isProbing) return;
+    if (rosterVersion === undefined) {
+      if (nowMs < this.roundTimeMs) return;
+      this.roundTimeMs = nowMs + Math.min((nowMs - this.startTimeMs) / 10, MAX_ROUND_INTERVAL_MS);
+    } else {
+      const intervalMs = ROSTER_READ_INTERVAL_MS * memberCount;
+      this.readTimeMs ??= nowMs + intervalMs * Math.random();
+      if (nowMs < this.readTimeMs) return;
+      this.readTimeMs = nowMs + intervalMs;
+    }
+    void this.runRound(this.selectCandidates(urls), record, rosterVersion);
   }
 
-  private async runRound(urls: string[], record: string): Promise<void> {
-    // It throws if the page may not connect to the URL.
-    const runProbe = (url: string): Promise<boolean | undefined> =>
-      probeCluster(url, record).catch(() => undefined);
+  private selectCandidates(urls: string[]): string[] {
+    const { readerUrl } = this;
+    this.readerUrl = undefined;
+    if (readerUrl) return [readerUrl];
+    const otherUrls = urls.filter((url) => url !== this.activeUrl);
+    if (otherUrls.every((url) => this.probedUrls.has(url))) this.probedUrls.clear();
+    return otherUrls.filter((url) => !this.probedUrls.has(url)).slice(0, CANDIDATE_COUNT);
+  }
+
+  private async runRound(urls: string[], record: string, rosterVersion?: number): Promise<void> {
     this.isProbing = true;
     // The same test on both sides keeps the room from alternating between equal gateways. The
     // active one's comes second, so that an outage that ends between the two causes no move.
-    let activeResult: Promise<boolean | undefined> | undefined;
+    let activeResult: ReturnType<typeof probeCluster> | undefined;
     const comparisons = urls.map(async (url) => {
       this.probedUrls.add(url);
-      if ((await runProbe(url)) && (await (activeResult ??= runProbe(this.activeUrl))) === false)
-        this.targetUrl ??= url;
+      const result = await probeCluster(url, record, rosterVersion !== undefined);
+      if (!result?.reaches_cluster) return;
+      if (rosterVersion !== undefined) {
+        if (result.roster_version === undefined) return;
+        this.readerUrl ??= url;
+        if (result.roster_version <= rosterVersion) return;
+      }
+      activeResult ??= probeCluster(this.activeUrl, record);
+      if ((await activeResult)?.reaches_cluster === false) this.targetUrl ??= url;
     });
-    await Promise.all(comparisons);
+    await Promise.allSettled(comparisons);
     this.isProbing = false;
   }
 }

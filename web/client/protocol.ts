@@ -8,7 +8,12 @@ export interface Gateway {
   name: string;
   site: string;
   url: string;
+  /** Gateways with the same number fail together. */
+  machine?: number;
 }
+
+/** `bad`: the gateway has lost its relays, or delays media. `doubtful`: it may be about to. */
+export type GatewayHealth = "good" | "doubtful" | "bad";
 
 export interface TrackDescription {
   track_id: number;
@@ -88,10 +93,13 @@ export type GatewayMessage =
       gateways: Gateway[];
     }
   | { type: "gateways"; gateway: string; gateways: Gateway[] }
-  | { type: "standby_ready" | "left" | "reachable" | "partitioned" | "confirm_join" }
-  | { type: "probe_result"; reaches_cluster: boolean }
+  | { type: "redirect"; gateway: string; gateways: Gateway[] }
+  | { type: "left" | "reachable" | "confirm_join" }
+  | { type: "standby_ready"; gateway?: string; machine?: number }
+  | { type: "partitioned"; roster_version?: number; member_count?: number }
+  | { type: "probe_result"; reaches_cluster: boolean; has_room?: boolean; roster_version?: number }
   | { type: "token_result"; token_version: number; accepted: boolean }
-  | { type: "heartbeat"; silence_ms: number }
+  | { type: "heartbeat"; silence_ms: number; health?: GatewayHealth }
   | { type: "answer"; sdp: string }
   | { type: "state_applied"; version: number }
   | ({ type: "grants"; roster_version: number } & Grants)
@@ -108,12 +116,13 @@ export interface JoinParameters {
   timeout_ms?: number;
   page_id?: number;
   join_count?: number;
+  accepts_redirect?: boolean;
 }
 
 export type BrowserMessage =
   | ({ type: "join" | "cancel_join" } & JoinParameters)
   | { type: "standby"; record: string; urgent?: boolean }
-  | { type: "probe"; record: string }
+  | { type: "probe"; record: string; reads_roster?: boolean }
   | { type: "resume" | "leave"; record?: string; attempt: number }
   | {
       type: "offer";

@@ -14,9 +14,18 @@ function listRefusalTimes(url: string): number[] {
   return refusalTimes.get(url)?.filter((time) => time > minTime) ?? [];
 }
 
+/**
+ * Returns `url` for a request. Gateways that share a load balancer's URL have `#` and their name
+ * after it, which the balancer gets as the parameter `gateway`.
+ */
+export function formatRequestUrl(url: string, path: string): string {
+  const [origin, name] = url.split("#");
+  return `${origin}${path}${name ? `?gateway=${name}` : ""}`;
+}
+
 /** Throws a DOMException if the page may not connect to `url`. */
 export function openSignalingSocket(url: string): WebSocket {
-  const socket = new WebSocket(`${url.replace(/^http/, "ws")}/v1/signal`);
+  const socket = new WebSocket(formatRequestUrl(url.replace(/^http/, "ws"), "/v1/signal"));
   const countRefusal = (): unknown =>
     refusalTimes.set(url, [...listRefusalTimes(url), performance.now()]);
   socket.addEventListener("error", countRefusal);
@@ -32,7 +41,9 @@ export function needsProbe(url: string): boolean {
 }
 
 function handlePolicyViolation({ blockedURI, disposition }: SecurityPolicyViolationEvent): void {
-  const isProbe = [...refusalTimes.keys()].some((url) => blockedURI.startsWith(url));
+  const isProbe = [...refusalTimes.keys()].some((url) =>
+    blockedURI.startsWith(url.replace(/#.*/, "")),
+  );
   if (isProbe && disposition === "enforce") areProbesAllowed = false;
 }
 
@@ -41,10 +52,10 @@ export async function probeGateway(url: string, timeoutMs: number): Promise<bool
   // A content security policy may allow only the WebSocket.
   addEventListener("securitypolicyviolation", handlePolicyViolation);
   const controller = new AbortController();
-  const { signal } = controller;
+  const options: RequestInit = { mode: "no-cors", cache: "no-store", signal: controller.signal };
   const timer = setTimeout(() => controller.abort(), timeoutMs);
   try {
-    await fetch(`${url}/v1/gateways`, { mode: "no-cors", cache: "no-store", signal });
+    await fetch(formatRequestUrl(url, "/v1/gateways"), options);
     return true;
   } catch {
     return false;

@@ -64,13 +64,15 @@ export function createTrack(kind: string): MediaStreamTrack {
 
 export class FakePeerConnection {
   static sdp = "";
+  /** The SDP of an answer is the name of its gateway. */
+  static findPeer?: (name: string) => SocketPeer;
   connectionState = "new";
   onconnectionstatechange?: () => void;
   readonly localDescription = { sdp: FakePeerConnection.sdp };
   private byteCount = 0;
   private transceiverCount = 0;
 
-  constructor(private readonly peer: SocketPeer) {}
+  private peer?: SocketPeer;
 
   addTransceiver(source: string | MediaStreamTrack): object {
     const track = createTrack(typeof source === "string" ? source : source.kind);
@@ -87,14 +89,15 @@ export class FakePeerConnection {
     return Promise.resolve();
   }
 
-  setRemoteDescription(): Promise<void> {
-    if (this.peer.dropsMedia) return Promise.resolve();
+  setRemoteDescription({ sdp }: { sdp: string }): Promise<void> {
+    this.peer ??= FakePeerConnection.findPeer?.(sdp.trim());
+    if (this.peer?.dropsMedia) return Promise.resolve();
     this.connectionState = "connected";
     return Promise.resolve(this.onconnectionstatechange?.());
   }
 
   getStats(): Promise<object[]> {
-    const hasMedia = ["up", "stalled"].includes(this.peer.link) && !this.peer.dropsMedia;
+    const hasMedia = ["up", "stalled"].includes(this.peer?.link ?? "") && !this.peer?.dropsMedia;
     if (this.connectionState === "connected" && hasMedia) ++this.byteCount;
     return Promise.resolve([{ id: "pair", type: "candidate-pair", bytesReceived: this.byteCount }]);
   }
@@ -108,8 +111,7 @@ export class FakePeerConnection {
 export function installBrowser(findPeer: (url: string) => SocketPeer): EventTarget {
   const events = new EventTarget();
   FakePeerConnection.sdp = "";
-  // The client opens each peer connection directly after its WebSocket or probe.
-  let lastPeer: SocketPeer;
+  FakePeerConnection.findPeer = (name) => findPeer(`http://${name}`);
   const sendBeacon = (url: string, text: string): void => new FakeSocket(findPeer(url)).send(text);
   Object.defineProperty(globalThis, "navigator", { value: { sendBeacon }, configurable: true });
   Object.assign(globalThis, {
@@ -117,7 +119,7 @@ export function installBrowser(findPeer: (url: string) => SocketPeer): EventTarg
     removeEventListener: events.removeEventListener.bind(events),
     fetch: (url: string, { signal }: RequestInit) =>
       new Promise((resolve, reject) => {
-        const { link } = (lastPeer = findPeer(url));
+        const { link } = findPeer(url);
         signal?.addEventListener("abort", reject);
         if (link === "up") setTimeout(resolve, LATENCY_MS);
         if (link === "closed") setTimeout(reject, LATENCY_MS);
@@ -125,14 +127,10 @@ export function installBrowser(findPeer: (url: string) => SocketPeer): EventTarg
     RTCRtpReceiver: { getCapabilities: () => ({ codecs: [{ mimeType: "video/VP8" }] }) },
     WebSocket: class extends FakeSocket {
       constructor(url: string) {
-        super((lastPeer = findPeer(url)));
+        super(findPeer(url));
       }
     },
-    RTCPeerConnection: class extends FakePeerConnection {
-      constructor() {
-        super(lastPeer);
-      }
-    },
+    RTCPeerConnection: FakePeerConnection,
   });
   return events;
 }

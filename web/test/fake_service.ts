@@ -1,7 +1,12 @@
 // Scripted gateways that speak the signaling protocol, in virtual time.
 import { Room } from "../client/index.js";
 import type { ListcastError } from "../client/index.js";
-import type { BrowserMessage, GatewayMessage, ParticipantDescription } from "../client/protocol.js";
+import type {
+  BrowserMessage,
+  GatewayHealth,
+  GatewayMessage,
+  ParticipantDescription,
+} from "../client/protocol.js";
 import { installBrowser } from "./fake_browser.js";
 import type { FakeSocket, SocketPeer } from "./fake_browser.js";
 import { VirtualClock } from "./virtual_clock.js";
@@ -27,7 +32,9 @@ export class FakeGateway implements SocketPeer {
   reachesCluster = true;
   refusedSocketCount = 0;
   issuesRecords = true;
-  readonly url: string;
+  health: GatewayHealth = "good";
+  machine?: number;
+  url: string;
   readonly receivedMessages: BrowserMessage[] = [];
   private readonly sockets = new Set<FakeSocket>();
   private activeSocket?: FakeSocket;
@@ -38,9 +45,11 @@ export class FakeGateway implements SocketPeer {
     readonly site: string,
   ) {
     this.url = `http://${name}`;
-    setInterval(() => this.sendMessage({ type: "heartbeat", silence_ms: 0 }), 200);
+    setInterval(() => this.sendMessage(this.createHeartbeat()), 200);
     setInterval(() => this.isIsolated && this.sendError("isolated", false), 1000);
-    setInterval(() => this.isPartitioned && this.sendMessage({ type: "partitioned" }), 1000);
+    setInterval(() => {
+      if (this.isPartitioned) this.sendMessage({ type: "partitioned", ...service.completeCall });
+    }, 1000);
   }
 
   sendMessage(message: GatewayMessage): void {
@@ -70,11 +79,22 @@ export class FakeGateway implements SocketPeer {
       const error = { code: "gateway_full", message: "full", fatal: true, retry_after_ms: 2000 };
       socket.deliverMessage({ type: "error", ...error });
     } else if (message.type === "offer") {
-      socket.deliverMessage({ type: "answer", sdp: "" });
+      socket.deliverMessage({ type: "answer", sdp: this.name });
     } else if (message.type === "state") {
       socket.deliverMessage({ type: "state_applied", version: message.version });
     } else if (message.type === "probe") {
-      socket.deliverMessage({ type: "probe_result", reaches_cluster: this.reachesCluster });
+      socket.deliverMessage({
+        type: "probe_result",
+        reaches_cluster: this.reachesCluster,
+        has_room: !this.refusedRequests.includes("join"),
+        roster_version: message.reads_roster ? this.service.savedRosterVersion : undefined,
+      });
+    } else if (message.type === "standby") {
+      socket.deliverMessage({ type: "standby_ready", gateway: this.name, machine: this.machine });
+    } else if (message.type === "heartbeat" && socket !== this.activeSocket) {
+      socket.deliverMessage(this.createHeartbeat());
+    } else if (message.type === "join" && message.accepts_redirect && this.isRedirecting()) {
+      socket.deliverMessage({ type: "redirect", ...this.describeGateways() });
     } else if (["leave", "cancel_join"].includes(message.type) && !this.directoryError) {
       this.service.isMember = false;
       this.sendMessage({ type: "left" });
@@ -88,6 +108,14 @@ export class FakeGateway implements SocketPeer {
       if (Date.now() < Number(message.record)) this.admitMember();
       else this.sendError("invalid_record", true);
     }
+  }
+
+  private createHeartbeat(): GatewayMessage {
+    return { type: "heartbeat", silence_ms: 0, health: this.health };
+  }
+
+  private isRedirecting(): boolean {
+    return this.service.hasAffinity && this.service.listSite(this.site)[0] !== this;
   }
 
   private describeGateways(): { gateway: string; gateways: FakeGateway[] } {
@@ -104,13 +132,13 @@ export class FakeGateway implements SocketPeer {
   }
 
   toJSON(): object {
-    return { name: this.name, site: this.site, url: this.url };
+    return { name: this.name, site: this.site, url: this.url, machine: this.machine };
   }
 }
 
 export class FakeService {
   readonly clock = new VirtualClock();
-  readonly window = installBrowser((url) => this.getGateway(new URL(url).hostname));
+  readonly window = installBrowser((url) => this.routeRequest(new URL(url)));
   readonly gateways: FakeGateway[] = [];
   readonly room = new Room();
   /** The names of the room's events, and the codes of its errors. */
@@ -120,6 +148,13 @@ export class FakeService {
     { type: "participants", roster_version: 1, participants: [BOB] },
   ];
   isMember = false;
+  /** The call prefers each site's first gateway. */
+  hasAffinity = false;
+  /** What `partitioned` says of a call whose members all hear each other. */
+  completeCall?: { roster_version: number; member_count: number };
+  savedRosterVersion = 1;
+  /** Returns the name of the gateway that gets a request to `http://balancer`. */
+  balanceRequest = (requestedName: string | null): string => requestedName ?? "a0";
 
   /** The gateways are named a0, a1, and so on in site a, b0 in site b. */
   constructor(...countsBySite: number[]) {
@@ -140,6 +175,11 @@ export class FakeService {
     const gateway = this.gateways.find((candidate) => candidate.name === name);
     if (!gateway) throw new Error(`there is no gateway ${name}`);
     return gateway;
+  }
+
+  routeRequest({ hostname, searchParams }: URL): FakeGateway {
+    const isBalanced = hostname === "balancer";
+    return this.getGateway(isBalanced ? this.balanceRequest(searchParams.get("gateway")) : hostname);
   }
 
   listSite(site: string): FakeGateway[] {

@@ -114,21 +114,26 @@ test("the room confirms its join when the gateway asks", async () => {
   deepEqual(service.listMessages("join_confirmation").length, 1);
 });
 
-test("a join expires before the room tries another gateway", async () => {
-  const service = new FakeService(1, 1);
-  let timeoutMs = Infinity;
-  service.getGateway("a0").handleMessage = (_socket, message) => {
-    if (message.type === "join") timeoutMs = message.timeout_ms ?? Infinity;
-  };
-  void service.room.connect(
-    service.gateways.map(({ url }) => url),
-    "token",
-  );
-  await service.clock.runFor(4800);
-  deepEqual([service.room.state, timeoutMs > 4000, timeoutMs < 4800], ["connecting", true, true]);
-  await service.clock.runFor(1000);
-  deepEqual(service.room.gateway, "b0");
-});
+for (const [gatewayCounts, minTimeoutMs] of [
+  [[1, 1], 700],
+  [[1], 4000],
+] as const) {
+  test(`a join expires before the room abandons one of ${gatewayCounts.length} gateways`, async () => {
+    const service = new FakeService(...gatewayCounts);
+    let timeoutMs = Infinity;
+    service.getGateway("a0").handleMessage = (_socket, message) => {
+      if (message.type === "join") timeoutMs = message.timeout_ms ?? Infinity;
+    };
+    const urls = service.gateways.map(({ url }) => url);
+    service.room.connect(urls, "token").catch(() => undefined);
+    await service.clock.runFor(minTimeoutMs);
+    deepEqual([timeoutMs > minTimeoutMs, timeoutMs < 4800], [true, true]);
+    await service.clock.runFor(timeoutMs + 50 - minTimeoutMs);
+    deepEqual([service.room.state, service.isMember], ["connecting", false]);
+    await service.clock.runFor(500);
+    deepEqual(service.room.gateway, gatewayCounts.length > 1 ? "b0" : "");
+  });
+}
 
 test("the joins of a page have one id and an increasing count", async () => {
   const service = new FakeService(1, 1);

@@ -100,15 +100,33 @@ class SessionTest : public ::testing::Test, public Network, public SessionListen
   Session session{now, page, {{"a", "c"}, "token"}, *this};
 };
 
-TEST_F(SessionTest, CancelsAJoinAtASilentGatewayAfterFiveSecondsAndTriesTheNext) {
-  advance_time(4900ms);
+TEST_F(SessionTest, CancelsAJoinAtASilentGatewayAndGivesItAFullTimeoutLast) {
+  advance_time(900ms);
   EXPECT_EQ(list_opened_urls(), "a");
   advance_time(200ms);
   ASSERT_EQ(list_opened_urls(), "ac");
   EXPECT_EQ(connections[0].requests.back()["type"], "leave");
   EXPECT_EQ(connections[1].requests.front()["join_count"], 2);
-  advance_time(5s);
+  advance_time(4800ms);
+  EXPECT_EQ(list_opened_urls(), "ac");
+  advance_time(5200ms);
+  EXPECT_EQ(list_opened_urls(), "aca");
   EXPECT_EQ(end_code, "outcome_unknown");
+}
+
+TEST_F(SessionTest, JoinsAtTheFirstGatewayWhoseSocketOpens) {
+  connections[0].events.clear();
+  advance_time(500ms);
+  ASSERT_EQ(list_opened_urls(), "ac");
+  EXPECT_TRUE(connections[0].requests.empty());
+  EXPECT_EQ(connections[1].requests.front()["type"], "join");
+}
+
+TEST_F(SessionTest, FollowsARedirectWithinTheSite) {
+  connections[0].add_message(describe_gateways("redirect", "a"));
+  advance_time(50ms);
+  ASSERT_EQ(list_opened_urls(), "ab");
+  EXPECT_EQ(connections[1].requests.front()["accepts_redirect"], false);
 }
 
 TEST_F(SessionTest, TriesAnnouncedGatewaysAndThenWaitsForTheRetryTime) {

@@ -60,10 +60,11 @@ class FakeRelay {
                                         {"counters", {{"received_record_count", 0}}},
                                         {"links", has_link ? json::array({link}) : json::array()}});
     });
-    server_.add_route(admin::Method::kPost, admin::kPingPath, [this](const admin::HttpRequest& request) {
-      was_asked_to_ping = true;
-      return admin::answer_ping_request(request);
-    });
+    server_.add_route(admin::Method::kPost, admin::kPingPath,
+                      [this](const admin::HttpRequest& request) {
+                        was_asked_to_ping = true;
+                        return admin::answer_ping_request(request);
+                      });
     server_.start();
   }
 

@@ -1,0 +1,60 @@
+#include "lab/browser/cluster_probe.h"
+
+namespace listcast::browser {
+namespace {
+
+constexpr Duration kProbeTimeout = 4s;
+constexpr Duration kMaxFailbackDelay = 600s;
+
+}  // namespace
+
+ClusterProbe::ClusterProbe(TimePoint now, Network& network, std::string url,
+                           const std::string& record, bool reads_roster)
+    : url_(std::move(url)),
+      request_(nlohmann::json{{"type", "probe"}, {"record", record}, {"reads_roster", reads_roster}}
+                   .dump()),
+      socket_(network.open_websocket(url_)),
+      start_time_(now) {}
+
+void ClusterProbe::poll_socket(TimePoint now) {
+  if (now - start_time_ >= kProbeTimeout) socket_.reset();
+  while (const auto event = socket_ ? socket_->take_event() : std::nullopt) {
+    if (event->kind == WebSocketEvent::Kind::kOpen) {
+      socket_->send_text(request_);
+      continue;
+    }
+    socket_.reset();
+    if (event->kind == WebSocketEvent::Kind::kClose) return;
+    nlohmann::json message = nlohmann::json::parse(event->text);
+    if (message.at("type") == "probe_result") result_ = std::move(message);
+  }
+}
+
+void Failback::handle_departure(TimePoint now, const std::string& url) {
+  if (!home_url_.empty()) return;
+  home_url_ = url;
+  schedule_probe(now);
+}
+
+std::string Failback::take_target_url(TimePoint now, const std::string& active_url,
+                                      const std::string& record) {
+  if (home_url_ == active_url) home_url_.clear();
+  if (probe_) {
+    probe_->poll_socket(now);
+    if (probe_->is_pending()) return {};
+    const nlohmann::json result = probe_->get_result();
+    probe_.reset();
+    if (result.value("reaches_cluster", false) && result.value("has_room", false)) return home_url_;
+  }
+  if (home_url_.empty() || now < probe_time_) return {};
+  delay_ = std::min(2 * delay_, kMaxFailbackDelay);
+  schedule_probe(now);
+  probe_.emplace(now, page_.network, home_url_, record);
+  return {};
+}
+
+void Failback::schedule_probe(TimePoint now) {
+  probe_time_ = now + page_.random.draw_duration(delay_ / 2, delay_ * 3 / 2);
+}
+
+}  // namespace listcast::browser

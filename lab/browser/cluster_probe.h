@@ -1,0 +1,52 @@
+// A port of web/client/cluster_probe.ts and failback.ts. Times are those of a session's ticks.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "base/time.h"
+#include "lab/browser/network.h"
+
+namespace listcast::browser {
+
+// Asks a gateway whether it reaches a relay and a directory majority.
+class ClusterProbe {
+ public:
+  ClusterProbe(TimePoint now, Network& network, std::string url, const std::string& record,
+               bool reads_roster = false);
+
+  void poll_socket(TimePoint now);
+  bool is_pending() const { return socket_ != nullptr; }
+  const std::string& get_url() const { return url_; }
+  // Returns the `probe_result`, or an empty object without one.
+  const nlohmann::json& get_result() const { return result_; }
+
+ private:
+  std::string url_;
+  std::string request_;
+  std::unique_ptr<WebSocket> socket_;
+  TimePoint start_time_;
+  nlohmann::json result_ = nlohmann::json::object();
+};
+
+// Returns a session to the gateway that it had to leave first, once that works and has room.
+class Failback {
+ public:
+  // `page` outlives the object.
+  explicit Failback(Page& page) : page_(page) {}
+
+  void handle_departure(TimePoint now, const std::string& url);
+  // Called in each tick with media. Returns the gateway to move to once, and otherwise "".
+  std::string take_target_url(TimePoint now, const std::string& active_url,
+                              const std::string& record);
+
+ private:
+  void schedule_probe(TimePoint now);
+
+  Page& page_;
+  std::string home_url_;
+  TimePoint probe_time_ = kNever;
+  Duration delay_ = 40s;
+  std::optional<ClusterProbe> probe_;
+};
+
+}  // namespace listcast::browser

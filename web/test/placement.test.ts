@@ -1,0 +1,124 @@
+// Which gateways a room uses: the call's own, on two machines, also behind one URL.
+import { deepEqual } from "node:assert/strict";
+import { test } from "node:test";
+import { FakeService } from "./fake_service.js";
+
+function listStandbyNames(service: FakeService): string[] {
+  return service.gateways
+    .filter(({ receivedMessages }) => receivedMessages.some(({ type }) => type === "standby"))
+    .map(({ name }) => name);
+}
+
+/** Four gateways on two machines. */
+function createMachineService(url?: string): FakeService {
+  const service = new FakeService(4);
+  service.gateways.forEach((gateway, index) => {
+    Object.assign(gateway, { machine: Math.floor(index / 2), url: url ?? gateway.url });
+  });
+  return service;
+}
+
+test("a join follows the redirect to the call's gateway", async () => {
+  const service = Object.assign(new FakeService(3), { hasAffinity: true });
+  const result = await service.connectRoom([service.getGateway("a2")]);
+  deepEqual([result, service.room.gateway, service.events], ["connected", "a0", ["trackSubscribed"]]);
+});
+
+for (const fault of [{ link: "silent" }, { link: "closed" }, { refusedRequests: ["join"] }]) {
+  test(`a redirected join skips a gateway with ${JSON.stringify(fault)} within 1 s`, async () => {
+    const service = Object.assign(new FakeService(3), { hasAffinity: true });
+    Object.assign(service.getGateway("a0"), fault);
+    const result = await service.connectRoom([service.getGateway("a2")]);
+    deepEqual([result, service.room.gateway], ["connected", "a1"]);
+  });
+}
+
+test("a join whose first gateway is silent completes within 1 s", async () => {
+  const service = new FakeService(2);
+  service.getGateway("a0").link = "silent";
+  deepEqual([await service.connectRoom(service.gateways), service.room.gateway], ["connected", "a1"]);
+});
+
+test("a join whose gateway stops after the socket has opened completes within 2 s", async () => {
+  const service = new FakeService(2);
+  service.getGateway("a0").handleMessage = () => undefined;
+  await service.connectRoom(service.gateways);
+  await service.clock.runFor(1000);
+  deepEqual([service.room.state, service.room.gateway], ["connected", "a1"]);
+});
+
+test("the standby is on another machine", async () => {
+  const service = createMachineService();
+  await service.connectRoom();
+  deepEqual(listStandbyNames(service), ["a2"]);
+});
+
+test("a balancer that routes by name keeps the call's gateway and standby", async () => {
+  const service = Object.assign(createMachineService("http://balancer"), { hasAffinity: true });
+  service.balanceRequest = (name) => name ?? "a3";
+  await service.connectRoom();
+  deepEqual([service.room.gateway, listStandbyNames(service)], ["a0", ["a2"]]);
+});
+
+test("behind a round-robin balancer, the room survives its machine's silence", async () => {
+  const service = createMachineService("http://balancer");
+  const names = ["a0", "a0", "a1", "a3"];
+  service.balanceRequest = () => names.shift() ?? "a0";
+  await service.connectRoom();
+  await service.clock.runFor(2000);
+  service.getGateway("a0").link = service.getGateway("a1").link = "silent";
+  await service.clock.runFor(700);
+  deepEqual([service.room.gateway, service.room.state], ["a3", "connected"]);
+});
+
+test("the room is in another site 1 s after its own has fallen silent", async () => {
+  const service = new FakeService(4, 1);
+  await service.connectRoom();
+  for (const gateway of service.listSite("a")) gateway.link = "silent";
+  await service.clock.runFor(1000);
+  deepEqual([service.room.gateway, service.room.state], ["b0", "connected"]);
+});
+
+test("the room leaves a gateway in bad health only for a healthy one", async () => {
+  const service = new FakeService(2);
+  await service.connectRoom();
+  service.getGateway("a0").health = "bad";
+  service.getGateway("a1").health = "doubtful";
+  await service.clock.runFor(5000);
+  deepEqual(service.room.gateway, "a0");
+  service.getGateway("a0").health = service.getGateway("a1").health = "good";
+  await service.clock.runFor(1000);
+  service.getGateway("a0").health = "bad";
+  await service.clock.runFor(500);
+  deepEqual(service.room.gateway, "a1");
+});
+
+test("the room returns to its first gateway once that has room", async () => {
+  const service = new FakeService(1, 1);
+  await service.connectRoom();
+  const home = service.getGateway("a0");
+  home.refusedRequests = ["join"];
+  await service.moveRoom();
+  const renewRecord = (): void =>
+    service.getGateway("b0").sendMessage({ type: "resumption", record: `${Date.now() + 120_000}` });
+  setInterval(renewRecord, 30_000);
+  await service.clock.runFor(61_000);
+  deepEqual(service.room.gateway, "b0");
+  home.refusedRequests = [];
+  await service.clock.runFor(245_000);
+  deepEqual([service.room.gateway, service.listMessages("resume").length], ["a0", 2]);
+});
+
+test("a complete call leaves its partition only after the saved roster has changed", async () => {
+  const service = new FakeService(2, 1);
+  await service.connectRoom();
+  service.completeCall = { roster_version: 1, member_count: 2 };
+  for (const gateway of service.listSite("a"))
+    Object.assign(gateway, { isPartitioned: true, reachesCluster: false });
+  await service.clock.runFor(60_000);
+  deepEqual([service.room.gateway, service.listMessages("standby").length], ["a0", 1]);
+  deepEqual(service.listMessages("probe").length <= 17, true);
+  service.savedRosterVersion = 2;
+  await service.clock.runFor(5500);
+  deepEqual(service.room.gateway, "b0");
+});
