@@ -4,6 +4,7 @@
 #include "client/client_implementation.h"
 #include "client/public_types.h"
 #include "client/resumption.pb.h"
+#include "client/resumption_credentials.h"
 #include "membership/roster_codec.h"
 #include "membership/signed_roster.h"
 
@@ -65,10 +66,26 @@ void decode_settings(const proto::ResumptionState& state, ClientSettings& settin
   settings.tracks.set_entries(std::move(entries));
 }
 
+membership::MemberCredentials read_credentials(const proto::ResumptionState& state,
+                                               uint64_t epoch) {
+  return {state.token(),
+          state.secret_id(),
+          MemberId{state.member_id()},
+          copy_bytes(state.signed_roster()),
+          {copy_bytes(state.ticket_credential()), read_key(state.ticket_secret())},
+          state.ticket_key_id(),
+          static_cast<uint32_t>(epoch << kShortEpochShift)};
+}
+
 }  // namespace
 
 std::string read_resumption_token(const std::string& state) {
   return parse_state(state).token();
+}
+
+membership::MemberCredentials read_resumption_credentials(const std::string& bytes) {
+  const proto::ResumptionState state = parse_state(bytes);
+  return read_credentials(state, state.epoch());
 }
 
 uint64_t read_resumption_call_id(const std::string& state) {
@@ -116,14 +133,7 @@ void ClientCore::Implementation::resume(TimePoint now, const std::string& bytes,
         "attempt {} is 0, or exceeds the limit of {} resumptions", attempt, UINT16_MAX - 1));
   }
   if (current_ != nullptr) throw std::invalid_argument("the client is already joined");
-  const membership::MemberCredentials credentials{
-      state.token(),
-      state.secret_id(),
-      MemberId{state.member_id()},
-      copy_bytes(state.signed_roster()),
-      {copy_bytes(state.ticket_credential()), read_key(state.ticket_secret())},
-      state.ticket_key_id(),
-      static_cast<uint32_t>(epoch << kShortEpochShift)};
+  const membership::MemberCredentials credentials = read_credentials(state, epoch);
   start_membership(now, crypto::KeyPair::from_secret(read_key(state.secret_key())), epoch);
   last_data_id = epoch << kEpochShift;
   if (!current_->directory.resume(now, credentials)) {

@@ -34,7 +34,7 @@ class Admission {
     // Includes the joins that have started.
     size_t member_count = 0;
     size_t standby_count = 0;
-    // The other gateways over which those of this site spread their browsers' standbys.
+    // See count_standby_peers.
     size_t peer_count = 0;
     // What the new members will add to the measured load.
     Utilization reservation;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "gateway/placement.h"
+
 namespace listcast::gateway {
 namespace {
 
@@ -147,16 +149,18 @@ void BrowserSession::handle_joined() {
   }
   signaling_->get_websocket().mark_authorized();
   set_state(State::kActive);
-  send_event(JoinedEvent{core.get_call_name(),
-                         core.get_identity(),
-                         core.get_member_id().value_or(0),
-                         core.get_roster().call_id,
-                         core.get_roster().version,
-                         {resources_.config->node.name, list_gateways(*resources_.config)}});
+  send_event(JoinedEvent{core.get_call_name(), core.get_identity(),
+                         core.get_member_id().value_or(0), core.get_roster().call_id,
+                         core.get_roster().version, describe_gateways()});
 }
 
-void BrowserSession::send_gateways(std::vector<const cluster::GatewayNode*> gateways) {
-  send_event(GatewaysEvent{resources_.config->node.name, std::move(gateways)});
+GatewaysEvent BrowserSession::describe_gateways() const {
+  return {resources_.config->node.name, list_gateways(*resources_.config, call_name_)};
+}
+
+void BrowserSession::send_heartbeat() {
+  send_event(HeartbeatEvent{now_ - media_.get_ice_session().get_receive_time(),
+                            resources_.health.get_health()});
 }
 
 void BrowserSession::handle_state(const std::string& state) {
@@ -177,10 +181,8 @@ void BrowserSession::send_error(const SignalingError& error, std::string_view re
   const bool ends_join = is_fatal && state_ == State::kJoining;
   // The browser's next attempt should be in another site, or at a gateway that it does not know
   // yet.
-  if (ends_join) send_gateways(list_gateways(*resources_.config));
   const bool is_full = error.get_code() == "gateway_full";
-  if (is_full && request_type == "join" && !ends_join)
-    send_gateways(list_alternatives(*resources_.config, resources_.random));
+  if (ends_join || (is_full && request_type == "join")) send_event(describe_gateways());
   const bool is_join_open = ends_join && client_->core.get_state() == MembershipState::kJoining;
   const std::string_view code = is_join_open ? "outcome_unknown" : error.get_code();
   ++resources_.error_counts[code];
@@ -202,7 +204,7 @@ void BrowserSession::apply_config(TimePoint now) {
   run_guarded(now, [&] {
     client_->core.set_topology(now, resources_.config->topology);
     if (state_ != State::kActive) return;
-    send_gateways(list_gateways(*resources_.config));
+    send_event(describe_gateways());
     // The key of the browser's record may be the next to be retired.
     if (has_record_ && is_member()) send_record(client_->core.export_state());
   });
@@ -246,8 +248,10 @@ void BrowserSession::handle_tick() {
   dispatch_requests();
   check_timeouts();
   if (state_ == State::kQueued) start_join();
-  if (const auto result = state_ == State::kProbing ? probe_->poll_result(now_) : std::nullopt) {
-    send_event(ProbeResultEvent{*result});
+  if (auto result = state_ == State::kProbing ? probe_->poll_result(now_) : std::nullopt) {
+    result->has_room = resources_.health.get_health() != Health::kBad &&
+                       !resources_.admission.check_request(RequestClass::kJoin, 0);
+    send_event(*result);
     close_session();
   }
   dispatch_deferred_messages();
@@ -255,7 +259,7 @@ void BrowserSession::handle_tick() {
   const TimePoint receive_time = media_.get_ice_session().get_receive_time();
   if (now_ >= heartbeat_time_) {
     heartbeat_time_ = now_ + MediaConnection::kHeartbeatInterval;
-    if (client_ && !is_backlogged()) send_event(HeartbeatEvent{now_ - receive_time});
+    if (client_ && !is_backlogged()) send_heartbeat();
   }
   if (client_) {
     client_->member.set_disconnected(state_ != State::kActive ||

@@ -69,9 +69,11 @@ class BrowserSession final : MediaConnection::Handler,
   void handle_request(const OfferMessage& message);
   void handle_request(const AnswerAppliedRequest& request);
   void handle_request(const StateRequest& request);
-  void handle_request(const HeartbeatRequest& /*request*/) {}
+  void handle_request(const HeartbeatRequest& request);
   void handle_request(const LeaveRequest& request);
   void create_client(const std::string& token, uint64_t join_order = 0);
+  // Returns whether the browser has been sent to the call's gateway.
+  bool try_redirect_join(const JoinRequest& request);
   void check_join_delay();
   void start_join();
   void resume_membership(const ResumeRequest& request, bool is_leave);
@@ -108,7 +110,8 @@ class BrowserSession final : MediaConnection::Handler,
   // A leave can end the state kJoining, and proves nothing.
   bool is_authorized() const { return state_ == State::kStandby || state_ == State::kActive; }
   void set_state(State state);
-  void send_gateways(std::vector<const cluster::GatewayNode*> gateways);
+  GatewaysEvent describe_gateways() const;
+  void send_heartbeat();
   void send_record(const std::string& state);
   void close_session();
 
@@ -126,6 +129,8 @@ class BrowserSession final : MediaConnection::Handler,
   TimePoint now_;
   TimePoint tick_time_;
   State state_ = State::kNew;
+  // Of the join, verified or not, or of the resumption.
+  std::string call_name_;
   // When the state became kNew or kClosed.
   TimePoint state_time_;
   // When the WebSocket opened, or else when the latest ConfirmJoinEvent was sent.

@@ -1,7 +1,9 @@
 // The requests of a BrowserSession, and their admission.
 #include <fmt/format.h>
 
+#include "client/resumption_credentials.h"
 #include "gateway/browser_session.h"
+#include "gateway/placement.h"
 
 namespace listcast::gateway {
 namespace {
@@ -88,8 +90,10 @@ void BrowserSession::handle_request(const JoinRequest& request) {
     throw SignalingError("timeout", fmt::format("the join has arrived after its timeout_ms of {}",
                                                 request.timeout / 1ms));
   }
-  const auto refusal =
-      check_load(read_connection_key(request.token, /*is_standby=*/false), RequestClass::kJoin);
+  const ConnectionTable::Key key = read_connection_key(request.token, /*is_standby=*/false);
+  call_name_ = key.call;
+  if (try_redirect_join(request)) return;
+  const auto refusal = check_load(key, RequestClass::kJoin);
   if (refusal && !refusal->is_transient) throw SignalingError("gateway_full", refusal->reason);
   create_client(request.token, request.join_order);
   // Timers run in the order of their deadlines, so the oldest join starts first.
@@ -97,6 +101,17 @@ void BrowserSession::handle_request(const JoinRequest& request) {
   admission_deadline_ = now_ + Admission::kMaxJoinWait;
   max_join_delay_ = kInitialMaxJoinDelay;
   if (request.has_page_id()) check_join_delay();
+}
+
+bool BrowserSession::try_redirect_join(const JoinRequest& request) {
+  const GatewayConfig& config = *resources_.config;
+  // A call that is here already may have found its own gateway full or failed.
+  if (!request.accepts_redirect || resources_.calls.contains(call_name_) ||
+      find_preferred_gateway(config, call_name_).name == config.node.name)
+    return false;
+  send_event(RedirectEvent{describe_gateways()});
+  close_session();
+  return true;
 }
 
 void BrowserSession::create_client(const std::string& token, uint64_t join_order) {
@@ -140,6 +155,8 @@ void BrowserSession::handle_request(const ProbeRequest& request) {
   probe_ = std::make_unique<ClusterProbe>(
       *resources_.config, read_claims(client::read_resumption_token(record.state)).call,
       resources_.host, resources_.random);
+  if (request.reads_roster)
+    probe_->read_roster(now_, client::read_resumption_credentials(record.state));
   set_state(State::kProbing);
 }
 
@@ -191,7 +208,8 @@ void BrowserSession::handle_request(const StandbyRequest& request) {
   if (state_ == State::kStandby) return;
   set_state(State::kStandby);
   resources_.admission.add_standby();
-  send_event(StandbyReadyEvent{});
+  const cluster::GatewayNode& node = resources_.config->node;
+  send_event(StandbyReadyEvent{node.name, topology::hash_machine_name(node.get_machine())});
 }
 
 void BrowserSession::handle_request(const ResumeRequest& request) {
@@ -236,6 +254,10 @@ void BrowserSession::handle_request(const StateRequest& request) {
   client_->member.apply_state(now_, request);
 }
 
+void BrowserSession::handle_request(const HeartbeatRequest& /*request*/) {
+  if (state_ == State::kStandby) send_heartbeat();
+}
+
 void BrowserSession::handle_request(const LeaveRequest& request) {
   if (!client_ && request.resumption) resume_membership(*request.resumption, /*is_leave=*/true);
   if (!client_) return close_session();
@@ -268,6 +290,7 @@ ResumptionRecord BrowserSession::admit_record(const std::string& text, bool is_s
   record.incarnation.call_id = client::read_resumption_call_id(record.state);
   const ConnectionTable::Key key =
       read_connection_key(client::read_resumption_token(record.state), is_standby);
+  call_name_ = key.call;
   if (!is_leave) {
     // A standby always has room to become active.
     const auto refusal = state_ == State::kNew ? check_load(key, *request_class) : std::nullopt;

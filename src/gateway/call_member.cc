@@ -251,9 +251,12 @@ void CallMember::report_quality() {
   if (is_unanswered && !is_answered) members.front().quality = Quality::kLost;
   handler_.send_event(QualityEvent{std::move(members)});
   if (status == kUnreachable || status != reported_reachability_) report_reachability();
-  // A move would split a complete call if some member cannot follow.
-  if (reachability_.is_partitioned() && !reachability_.reaches_all_peers() && !hears_sdk_member)
-    handler_.send_event(PartitionedEvent{});
+  if (reachability_.is_partitioned() && !hears_sdk_member) {
+    // A move would split a complete call if some member cannot follow.
+    handler_.send_event(reachability_.reaches_all_peers()
+                            ? PartitionedEvent{core_.get_roster().version, others.size() + 1}
+                            : PartitionedEvent{});
+  }
   connection_.announce_uplink_loss(quality_meter_.get_uplink_loss());
 }
 

@@ -5,8 +5,13 @@
 #include "base/random.h"
 #include "gateway/gateway_config.h"
 #include "gateway/host.h"
+#include "gateway/signaling_events.h"
+#include "membership/directory_client.h"
 
 namespace listcast::gateway {
+
+// Returns the client addresses of two random relays per site.
+std::set<SocketAddress> sample_relays(const cluster::ClusterConfig& config, Random& random);
 
 // Tests whether this host reaches a relay and a majority of one call's directory replicas. It needs
 // no client, so it does not disturb a membership that another gateway serves.
@@ -17,12 +22,16 @@ class ClusterProbe {
   ClusterProbe(const ClusterProbe&) = delete;
   ClusterProbe& operator=(const ClusterProbe&) = delete;
 
+  // Makes the result wait for the call's saved roster.
+  void read_roster(TimePoint now, const membership::MemberCredentials& credentials);
   // Call it several times per second, until it returns the result.
-  std::optional<bool> poll_result(TimePoint now);
+  std::optional<ProbeResultEvent> poll_result(TimePoint now);
 
  private:
   void handle_batches(TimePoint now, std::span<const ReceivedBatch> batches);
+  void poll_directory(TimePoint now);
 
+  const std::shared_ptr<const topology::Topology> topology_;
   Random& random_;
   const std::unique_ptr<ClusterPort> port_;
   std::set<SocketAddress> silent_replicas_;
@@ -31,6 +40,9 @@ class ClusterProbe {
   std::set<SocketAddress> silent_relays_;
   uint32_t round_count_ = 0;
   TimePoint round_time_;
+  // Absent unless a read is pending.
+  std::optional<membership::DirectoryClient> directory_;
+  std::optional<uint64_t> roster_version_;
 };
 
 }  // namespace listcast::gateway

@@ -6,6 +6,7 @@
 #include "gateway/admission.h"
 #include "gateway/connection_table.h"
 #include "gateway/gateway_config.h"
+#include "gateway/health_monitor.h"
 #include "gateway/host.h"
 #include "gateway/ice_server.h"
 #include "gateway/source_packet_cache.h"
@@ -32,6 +33,7 @@ struct CoreResources {
   IceServer ice{host, counters, username_prefix};
   TimerQueue timers;
   Admission admission;
+  HealthMonitor health{host, random};
   VideoScheduler video;
   SourcePacketCache source_packets;
   std::map<std::string, std::weak_ptr<LocalCall>> calls;  // By name

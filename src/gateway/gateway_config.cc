@@ -3,20 +3,12 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include <nlohmann/json.hpp>
-
 #include "cluster/cluster_file.h"
 #include "cluster/find_node.h"
 #include "cluster/key_roles.h"
 #include "cluster/keys_file.h"
 
 namespace listcast::gateway {
-namespace {
-
-// Of this site, and as many of the others.
-constexpr size_t kMaxAlternativeCount = 4;
-
-}  // namespace
 
 std::shared_ptr<const GatewayConfig> load_gateway_config(const node::NodeOptions& options,
                                                          bool issues_tokens) {
@@ -47,48 +39,11 @@ std::shared_ptr<const GatewayConfig> load_gateway_config(const node::NodeOptions
   return config;
 }
 
-std::vector<const cluster::GatewayNode*> list_gateways(const GatewayConfig& config) {
-  std::vector<const cluster::GatewayNode*> gateways;
-  for (const cluster::GatewayNode& node : config.topology->get_config().gateways)
-    gateways.push_back(&node);
-  return gateways;
-}
-
-std::vector<const cluster::GatewayNode*> list_alternatives(const GatewayConfig& config,
-                                                           Random& random) {
-  const std::vector<cluster::GatewayNode>& nodes = config.topology->get_config().gateways;
-  std::vector<const cluster::GatewayNode*> gateways{&config.node};
-  // By whether they are in this site.
-  std::array<size_t, 2> counts{};
-  const size_t offset = random.draw_below(nodes.size());
-  for (size_t index = 0; index < nodes.size(); ++index) {
-    const cluster::GatewayNode& node = nodes[(offset + index) % nodes.size()];
-    if (node.name != config.node.name &&
-        counts[node.site == config.node.site]++ < kMaxAlternativeCount)
-      gateways.push_back(&node);
-  }
-  return gateways;
-}
-
-nlohmann::json describe_gateways(std::span<const cluster::GatewayNode* const> nodes) {
-  auto gateways = nlohmann::json::array();
-  for (const cluster::GatewayNode* node : nodes)
-    gateways.push_back({{"name", node->name}, {"site", node->site}, {"url", node->get_url()}});
-  return gateways;
-}
-
 bool has_ipv6_nodes(const GatewayConfig& config) {
   const cluster::ClusterConfig& cluster = config.topology->get_config();
   const auto is_ipv4 = [](const auto& node) { return node.client_address.advertised.is_ipv4(); };
   return !std::ranges::all_of(cluster.relays, is_ipv4) ||
          !std::ranges::all_of(cluster.directories, is_ipv4);
-}
-
-size_t count_standby_peers(const GatewayConfig& config) {
-  const std::vector<cluster::GatewayNode>& gateways = config.topology->get_config().gateways;
-  const size_t site_count =
-      std::ranges::count(gateways, config.node.site, &cluster::GatewayNode::site);
-  return (site_count > 1 ? site_count : gateways.size()) - 1;
 }
 
 bool is_local_gateway(const cluster::GatewayNode& node) {

@@ -1,11 +1,12 @@
 #include "gateway/gateway_core.h"
 
 #include "gateway/browser_session.h"
+#include "gateway/placement.h"
 
 namespace listcast::gateway {
 namespace {
 
-constexpr Duration kLoadInterval = 100ms;
+constexpr Duration kLoadInterval = HealthMonitor::kTickInterval;
 
 }  // namespace
 
@@ -19,6 +20,7 @@ GatewayCore::GatewayCore(CoreOptions options, Host& host, Random& random)
           .connections =
               ConnectionTable(options.max_connection_count, std::move(options.connection_counts)),
           .username_prefix = std::move(options.username_prefix)}) {
+  standby_peer_count_ = count_standby_peers(*resources_->config);
   webrtc::initialize_srtp();
 }
 
@@ -63,6 +65,7 @@ void GatewayCore::handle_close(TimePoint now, SessionId id) {
 bool GatewayCore::handle_browser_datagram(TimePoint now, const IceRoute& route, ByteView datagram,
                                           Duration read_delay) {
   resources_->max_read_delay = std::max(resources_->max_read_delay, read_delay);
+  resources_->health.note_read_delay(read_delay);
   return resources_->ice.handle_datagram(now, now - read_delay, route, datagram);
 }
 
@@ -113,13 +116,16 @@ void GatewayCore::measure_load(TimePoint now) {
   resources.video.update_layers(now, load_meter_.get_load());
   Admission::State state{.load = load_meter_.get_load(),
                          .limited_member_count = resources.video.count_limited_receivers(),
-                         .peer_count = count_standby_peers(*resources.config)};
+                         .peer_count = standby_peer_count_};
   for (const auto& [id, session] : sessions_) session->add_to_admission_state(now, state);
   resources.admission.set_state(state);
+  resources.health.handle_tick(now, *resources.config,
+                               state.member_count + state.standby_count > 0);
 }
 
 void GatewayCore::set_config(TimePoint now, std::shared_ptr<const GatewayConfig> config) {
   resources_->config = std::move(config);
+  standby_peer_count_ = count_standby_peers(*resources_->config);
   for (const auto& [id, session] : sessions_) session->apply_config(now);
 }
 

@@ -94,6 +94,7 @@ class GatewayCore {
   std::vector<SessionId> finished_ids_;
   std::shared_ptr<DrainPacer> drain_pacer_;
   LoadMeter load_meter_;
+  size_t standby_peer_count_ = 0;
   uint64_t round_count_ = 0;
   TimePoint load_time_;
 };

@@ -117,7 +117,8 @@ JoinRequest read_join(const json& message) {
   const uint64_t page_id = read_integer<uint32_t>(message, "page_id", 0);
   return {read_text(message, "token"),
           read_integer<uint32_t>(message, "timeout_ms", UINT32_MAX) * 1ms,
-          page_id << 32 | read_integer<uint32_t>(message, "join_count", 0)};
+          page_id << 32 | read_integer<uint32_t>(message, "join_count", 0),
+          read_flag(message, "accepts_redirect", false)};
 }
 
 ResumeRequest read_resumption(const json& message) {
@@ -165,7 +166,8 @@ Request read_request(json message, const std::string& type) {
   if (type == "join") return read_join(message);
   if (type == "join_confirmation") return JoinConfirmationRequest{};
   if (type == "cancel_join") return CancelJoinRequest{read_join(message)};
-  if (type == "probe") return ProbeRequest{read_text(message, "record")};
+  if (type == "probe")
+    return ProbeRequest{read_text(message, "record"), read_flag(message, "reads_roster", false)};
   if (type == "standby")
     return StandbyRequest{read_text(message, "record"), read_flag(message, "urgent", false)};
   if (type == "resume") return read_resumption(message);

@@ -6,6 +6,7 @@
 
 #include "client/client_core.h"
 #include "gateway/json_requests.h"
+#include "gateway/placement.h"
 #include "gateway/resumption_record.h"
 #include "telemetry/published_verdict.h"
 
@@ -82,16 +83,26 @@ json describe(const JoinedEvent& event) {
   return message;
 }
 
+json describe(const RedirectEvent& event) {
+  json message = describe(event.gateways);
+  message["type"] = "redirect";
+  return message;
+}
+
 json describe(const ConfirmJoinEvent& /*event*/) {
   return {{"type", "confirm_join"}};
 }
 
 json describe(const ProbeResultEvent& event) {
-  return {{"type", "probe_result"}, {"reaches_cluster", event.reaches_cluster}};
+  json message = {{"type", "probe_result"},
+                  {"reaches_cluster", event.reaches_cluster},
+                  {"has_room", event.has_room}};
+  if (event.roster_version) message["roster_version"] = *event.roster_version;
+  return message;
 }
 
-json describe(const StandbyReadyEvent& /*event*/) {
-  return {{"type", "standby_ready"}};
+json describe(const StandbyReadyEvent& event) {
+  return {{"type", "standby_ready"}, {"gateway", event.gateway}, {"machine", event.machine}};
 }
 
 json describe(const LeftEvent& /*event*/) {
@@ -159,8 +170,11 @@ json describe(const ReachableEvent& /*event*/) {
   return {{"type", "reachable"}};
 }
 
-json describe(const PartitionedEvent& /*event*/) {
-  return {{"type", "partitioned"}};
+json describe(const PartitionedEvent& event) {
+  if (!event.roster_version) return {{"type", "partitioned"}};
+  return {{"type", "partitioned"},
+          {"roster_version", *event.roster_version},
+          {"member_count", event.member_count}};
 }
 
 std::string format_content(const auto& event) {
@@ -169,7 +183,9 @@ std::string format_content(const auto& event) {
 
 // Nine in ten events are these.
 std::string format_content(const HeartbeatEvent& event) {
-  return fmt::format(R"({{"silence_ms":{},"type":"heartbeat"}})", event.silence / 1ms);
+  constexpr std::array kHealthNames{"good", "doubtful", "bad"};
+  return fmt::format(R"({{"health":"{}","silence_ms":{},"type":"heartbeat"}})",
+                     kHealthNames[to_integer(event.health)], event.silence / 1ms);
 }
 
 // Returns the token of a first request, or an empty one. Throws std::invalid_argument.

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "auth/token.h"
+#include "gateway/placement.h"
 #include "io/clock.h"
 #include "web/files.h"
 
@@ -66,9 +67,11 @@ http::HttpResponse serve_file(const http::HttpRequest& request) {
 void add_public_routes(http::Server& server, const ConfigSource& get_config, bool issues_tokens) {
   server.add_route({.pattern = "/v1/gateways"}, [=](const http::HttpRequest&) {
     const std::shared_ptr<const GatewayConfig> config = get_config();
-    http::HttpResponse response =
-        http::make_json_response({{"gateways", describe_gateways(list_gateways(*config))},
-                                  {"issues_tokens", issues_tokens}});
+    // Pages that load together get different gateways.
+    const std::string random_name = std::to_string(SystemRandom()());
+    http::HttpResponse response = http::make_json_response(
+        {{"gateways", describe_gateways(list_gateways(*config, random_name))},
+         {"issues_tokens", issues_tokens}});
     // Rooms probe a gateway with this request.
     response.allows_cross_origin_fetch = true;
     return response;

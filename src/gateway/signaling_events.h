@@ -29,14 +29,27 @@ struct JoinedEvent {
   GatewaysEvent gateways;
 };
 
+// The call prefers another gateway of this site. The WebSocket closes after it.
+struct RedirectEvent {
+  GatewaysEvent gateways;
+};
+
 // The join waits for a JoinConfirmationRequest. Only one with a page id causes this.
 struct ConfirmJoinEvent {};
 
 struct ProbeResultEvent {
   bool reaches_cluster = false;
+  // Whether the gateway is healthy, and would admit a join.
+  bool has_room = false;
+  // Of the saved roster, if the probe has read it.
+  std::optional<uint64_t> roster_version;
 };
 
-struct StandbyReadyEvent {};
+struct StandbyReadyEvent {
+  std::string gateway;
+  // See topology::MachineId.
+  uint32_t machine = 0;
+};
 
 // The leave is saved.
 struct LeftEvent {};
@@ -52,10 +65,14 @@ struct ResumptionEvent {
   std::string record;
 };
 
-// Every 100 ms.
+// A browser leaves a gateway that is kBad for one that is kGood.
+enum class Health : uint8_t { kGood, kDoubtful, kBad };
+
+// Every 100 ms, and to a standby for each HeartbeatRequest.
 struct HeartbeatEvent {
   // Since the browser's last datagram.
   Duration silence{};
+  Health health = Health::kGood;
 };
 
 struct ErrorEvent {
@@ -178,12 +195,17 @@ struct TokenResultEvent {
 
 struct ReachableEvent {};
 
-struct PartitionedEvent {};
+struct PartitionedEvent {
+  // Set if all members hear each other. They should then move only for a later saved roster.
+  std::optional<uint64_t> roster_version;
+  size_t member_count = 0;
+};
 
 using Event =
-    std::variant<GatewaysEvent, JoinedEvent, ConfirmJoinEvent, ProbeResultEvent, StandbyReadyEvent,
-                 LeftEvent, AnswerEvent, ResumptionEvent, HeartbeatEvent, ErrorEvent,
-                 StateAppliedEvent, GrantsEvent, ParticipantsEvent, SpeakersEvent, ReceiptsEvent,
-                 MessagesEvent, QualityEvent, TokenResultEvent, ReachableEvent, PartitionedEvent>;
+    std::variant<GatewaysEvent, JoinedEvent, RedirectEvent, ConfirmJoinEvent, ProbeResultEvent,
+                 StandbyReadyEvent, LeftEvent, AnswerEvent, ResumptionEvent, HeartbeatEvent,
+                 ErrorEvent, StateAppliedEvent, GrantsEvent, ParticipantsEvent, SpeakersEvent,
+                 ReceiptsEvent, MessagesEvent, QualityEvent, TokenResultEvent, ReachableEvent,
+                 PartitionedEvent>;
 
 }  // namespace listcast::gateway

@@ -19,6 +19,8 @@ struct JoinRequest {
   Duration timeout{};
   // See membership::JoinParameters::join_order.
   uint64_t join_order = 0;
+  // Whether the browser follows a RedirectEvent.
+  bool accepts_redirect = false;
 
   bool has_page_id() const { return join_order > UINT32_MAX; }
 };
@@ -32,6 +34,7 @@ struct CancelJoinRequest {
 
 struct ProbeRequest {
   std::string record;
+  bool reads_roster = false;
 };
 
 struct StandbyRequest {

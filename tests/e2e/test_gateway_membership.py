@@ -266,7 +266,6 @@ def test_members_that_share_a_partitioned_gateway_are_warned(
     assert json.loads(members[0].socket.recv())["type"] == "partitioned"
 
 
-@pytest.mark.xfail(reason="no lost member shows the partition", raises=pytest.fail.Exception)
 def test_members_that_all_share_an_isolated_site_learn_of_a_later_join(
     namespace: NetworkNamespace, make_cluster: Any
 ) -> None:

@@ -1,0 +1,71 @@
+#include "gateway/health_monitor.h"
+
+#include "gateway/cluster_probe.h"
+#include "tunnel/ping.h"
+
+namespace listcast::gateway {
+namespace {
+
+// The latest ping is always unanswered at first. After two, other relays are tried.
+constexpr uint32_t kSearchTickCount = 2;
+constexpr uint32_t kBadTickCount = 4;
+// In a longer outage, a search is repeated every second.
+constexpr uint32_t kSlowSearchTickCount = 10;
+// Above a jitter buffer's usual depth.
+constexpr Duration kMaxDelay = 150ms;
+// One stall causes two late ticks in a row, which is not enough.
+constexpr Duration kMinSlowDuration = 400ms;
+constexpr Duration kRecoveryDuration = 500ms;
+
+}  // namespace
+
+void HealthMonitor::handle_tick(TimePoint now, const GatewayConfig& config, bool has_browsers) {
+  measure_delay(now);
+  if (!has_browsers) {
+    port_.reset();
+    relay_.reset();
+    unanswered_tick_count_ = 0;
+    return;
+  }
+  try {
+    send_pings(config);
+  } catch (const std::system_error&) {
+    // Without a socket, a new member reaches no relay either.
+  }
+  ++unanswered_tick_count_;
+}
+
+void HealthMonitor::measure_delay(TimePoint now) {
+  const Duration lateness = now - std::min(std::exchange(tick_time_, now), now) - kTickInterval;
+  if (std::max(std::exchange(max_delay_, {}), lateness) < kMaxDelay) return;
+  if (now - std::max(lateness, 0ns) > slow_end_time_ + kRecoveryDuration) slow_start_time_ = now;
+  slow_end_time_ = now;
+}
+
+void HealthMonitor::send_pings(const GatewayConfig& config) {
+  if (!port_) {
+    port_ = host_.open_cluster_port(has_ipv6_nodes(config), [this](TimePoint, auto batches) {
+      if (batches.empty()) return;
+      if (!relay_) relay_ = batches.front().source;
+      unanswered_tick_count_ = 0;
+    });
+  }
+  if (unanswered_tick_count_ >= kSearchTickCount) relay_.reset();
+  if (unanswered_tick_count_ > kSlowSearchTickCount &&
+      unanswered_tick_count_ % kSlowSearchTickCount != 0)
+    return;
+  const Bytes ping = tunnel::make_ping(link::Channel::kMedia, 0, link::kDatagramOverhead);
+  if (relay_) return port_->send_datagram(*relay_, ping);
+  for (const SocketAddress& relay : sample_relays(config.topology->get_config(), random_))
+    port_->send_datagram(relay, ping);
+}
+
+Health HealthMonitor::get_health() const {
+  const bool is_slow = tick_time_ <= slow_end_time_ + kRecoveryDuration;
+  if (unanswered_tick_count_ > kBadTickCount ||
+      (is_slow && slow_end_time_ - slow_start_time_ >= kMinSlowDuration))
+    return Health::kBad;
+  return is_slow || !relay_ || unanswered_tick_count_ > 1 ? Health::kDoubtful : Health::kGood;
+}
+
+}  // namespace listcast::gateway

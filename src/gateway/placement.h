@@ -1,0 +1,26 @@
+// Which gateways a call's browsers use (journal/gateway-placement.md).
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "gateway/gateway_config.h"
+
+namespace listcast::gateway {
+
+// Returns the gateway of this one's site at which the call's browsers gather.
+const cluster::GatewayNode& find_preferred_gateway(const GatewayConfig& config,
+                                                   std::string_view call_name);
+
+// Returns a few gateways in the call's order of preference: the first ones of this site, and those
+// of the other sites by turns. It includes this gateway, and points into `config`.
+std::vector<const cluster::GatewayNode*> list_gateways(const GatewayConfig& config,
+                                                       std::string_view call_name);
+
+// Returns the name, site, URL and machine of each. For list_gateways, that is under 4 kB.
+nlohmann::json describe_gateways(std::span<const cluster::GatewayNode* const> nodes);
+
+// Returns into how many parts the standbys of this gateway divide, of which one failure activates
+// one: the site's other machines, or else its other gateways, or else the cluster's.
+size_t count_standby_peers(const GatewayConfig& config);
+
+}  // namespace listcast::gateway
