@@ -29,9 +29,9 @@ and all three forms of T17-1 lack video in 0 of 56 samples.
 loses a browser that cannot leave the cut-off site. A room that hears an SDK member stays, since that member cannot follow
 (`test_member_that_hears_an_sdk_member_is_told_of_no_partition`).
 
-## Rooms that hear all their members: open
+## Rooms that hear all their members
 
-They stay, and so miss a later join on the other side. `test_members_that_all_share_an_isolated_site_learn_of_a_later_join` is expected to fail.
+They stayed, and so missed a later join on the other side (`test_members_that_all_share_an_isolated_site_learn_of_a_later_join`).
 
 **Tried and undone.** Checking whenever the primary relay is isolated passed that test and T17-1's script. But an independent tester showed that it splits a working call if only one
 browser can leave the site (T34-1, 3 of 3 runs), which is worse. A fix needs the rooms to agree that all of them can move.
@@ -44,6 +44,11 @@ its WebSocket, and if the other site was paused.
 
 An independent tester then showed two faults of calls that had worked. A waiting room had given up its standby in the site, so a drain or a pause of its gateway split the call (T43-3, 4 of 4 runs).
 Under a one-way cut, the first room's new gateway withdrew its `can_move`, and the second followed 3 to 4 s later (T43-4, 3 of 7). Another attempt needs a third connection, and an agreement that outlasts the move.
+
+**The fix: move for a reason, not by agreement.** A complete call loses nothing until its roster changes on the other side. The gateway now sends `partitioned` with its roster version.
+The rooms read the saved roster through another gateway's `probe`, together once per 2 s, and move only when it is newer. The call is incomplete by then, so the rule for incomplete calls applies, with its cost.
+A call without a change gives up no standby and never splits (T34-1, T43-3), and there is no agreement to withdraw (T43-4). A page of release 0.5.0 ignores the version, and moves at once.
+A gateway that has lost its relays is left without this wait (gateway-placement.md).
 
 **A move at the end of an outage** (from reading). The two probes ran at once, so the active gateway's could fail just before the outage ended and the other's succeed just after. The active one is now probed second.
 "a room stays if an outage ends during its probes" was seen failing.

@@ -58,17 +58,23 @@ void AdminServer::start() {
   ::sd_notify(/*unset_environment=*/0, "READY=1");
 }
 
-void AdminServer::add_route(Method method, const std::string& pattern, Handler handler) {
+void AdminServer::add_checked_route(const std::vector<std::string>& tokens, Method method,
+                                    const std::string& pattern, Handler handler) {
   server_.add_route(
-      {method, pattern, std::bind_front(&AdminServer::check_token, this, std::cref(tokens_))},
+      {method, pattern, std::bind_front(&AdminServer::check_token, this, std::cref(tokens))},
       add_challenge(std::move(handler)));
 }
 
+void AdminServer::add_route(Method method, const std::string& pattern, Handler handler) {
+  add_checked_route(tokens_, method, pattern, std::move(handler));
+}
+
 void AdminServer::add_privileged_route(Method method, const std::string& pattern, Handler handler) {
-  server_.add_route(
-      {method, pattern,
-       std::bind_front(&AdminServer::check_token, this, std::cref(privileged_tokens_))},
-      add_challenge(std::move(handler)));
+  add_checked_route(privileged_tokens_, method, pattern, std::move(handler));
+}
+
+void AdminServer::add_gateway_route(Method method, const std::string& pattern, Handler handler) {
+  add_checked_route(gateway_tokens_, method, pattern, std::move(handler));
 }
 
 void AdminServer::add_public_route(const std::string& pattern, Handler handler) {
@@ -83,6 +89,11 @@ void AdminServer::set_tokens(std::vector<std::string> tokens) {
 void AdminServer::set_privileged_tokens(std::vector<std::string> tokens) {
   const std::lock_guard lock(tokens_mutex_);
   privileged_tokens_ = std::move(tokens);
+}
+
+void AdminServer::set_gateway_tokens(std::vector<std::string> tokens) {
+  const std::lock_guard lock(tokens_mutex_);
+  gateway_tokens_ = std::move(tokens);
 }
 
 void AdminServer::check_token(const std::vector<std::string>& tokens, const HttpRequest& request) {

@@ -54,6 +54,8 @@ class AdminServer {
   void add_route(Method method, const std::string& pattern, Handler handler);
   // The same for a route that accepts only the tokens of set_privileged_tokens.
   void add_privileged_route(Method method, const std::string& pattern, Handler handler);
+  // The same for one that accepts only those of set_gateway_tokens.
+  void add_gateway_route(Method method, const std::string& pattern, Handler handler);
   // Adds a GET route that requires no token.
   void add_public_route(const std::string& pattern, Handler handler);
 
@@ -67,13 +69,16 @@ class AdminServer {
   // POST /v1/reload raises that signal and returns the outcome.
   void run_reload(const std::function<void()>& reload) { reloader_.run_reload(reload); }
 
-  // Both are thread-safe.
+  // These are thread-safe.
   void set_tokens(std::vector<std::string> tokens);
   void set_privileged_tokens(std::vector<std::string> tokens);
+  void set_gateway_tokens(std::vector<std::string> tokens);
   uint16_t get_port() const { return server_.get_port(); }
 
  private:
-  // `tokens` is one of the two members.
+  // In both, `tokens` is one of the three members.
+  void add_checked_route(const std::vector<std::string>& tokens, Method method,
+                         const std::string& pattern, Handler handler);
   void check_token(const std::vector<std::string>& tokens, const HttpRequest& request);
   // Call it with `tokens_mutex_` locked.
   std::string make_challenge();
@@ -81,10 +86,11 @@ class AdminServer {
   Handler add_challenge(Handler handler);
 
   const std::function<std::string(std::string_view)> derive_token_;
-  // Guards the next three.
+  // Guards the next four.
   std::mutex tokens_mutex_;
   std::vector<std::string> tokens_;
   std::vector<std::string> privileged_tokens_;
+  std::vector<std::string> gateway_tokens_;
   SignatureVerifier verifier_;
   Reloader reloader_;
   http::Server server_;

@@ -11,6 +11,7 @@ target_link_libraries(listcast PRIVATE
   listcast_bridge
   listcast_cluster
   listcast_crypto
+  listcast_fleet
   listcast_gateway
   listcast_io
   listcast_monitor

@@ -70,6 +70,7 @@ class GenerateCommand final : public Command {
     std::filesystem::create_directories(directory);
     cluster::save_cluster_keys(keys_file, keys);
     try {
+      cluster::save_cluster_config(get_base_file(cluster_file), config);
       cluster::save_cluster_config(cluster_file, config);
     } catch (const std::system_error&) {
       std::filesystem::remove(std::filesystem::canonical(keys_file));

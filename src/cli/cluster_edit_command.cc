@@ -48,7 +48,7 @@ class EditCommand : public Command {
     cluster::save_cluster_config(options_.get_cluster_file(), config);
     options_.print_result(
         {{edit.verb, edit.node_names}},
-        fmt::format("{}: {} {}\n{}Distribute the file, then run `listcast reload`.\n",
+        fmt::format("{}: {} {}\n{}Run `listcast cluster apply`.\n",
                     options_.get_cluster_file().string(), edit.verb,
                     fmt::join(edit.node_names, ", "), format_addresses(config, edit.node_names)));
     return ExitCode::kSuccess;

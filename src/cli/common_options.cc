@@ -65,6 +65,13 @@ cluster::ClusterConfig CommonOptions::load_config() const {
   return cluster::load_cluster_config(get_cluster_file());
 }
 
+cluster::ClusterConfig CommonOptions::load_node_config(
+    const std::filesystem::path& data_directory) const {
+  const auto copy = cluster::ConfigSource("", data_directory).get_config();
+  if (copy && !std::filesystem::exists(cluster_file_)) return *copy;
+  return cluster::ConfigSource(get_cluster_file(), data_directory).load_config();
+}
+
 cluster::ClusterKeys CommonOptions::load_keys() const {
   return cluster::load_cluster_keys(get_keys_file());
 }
@@ -86,10 +93,9 @@ void CommonOptions::print_result(const nlohmann::json& json, const std::string& 
 void NodeProcessOptions::add_options(CLI::App& app) {
   files_.add_cluster_option(app);
   files_.add_keys_option(app);
-  app.add_option("--name", name_, "The node's name in the cluster file (required)")
-      ->type_name("NAME");
+  app.add_option("--name", name_, "The node's name in the cluster file")->type_name("NAME");
   app.add_option("--data-directory", data_directory_,
-                 "Where the node stores its data (relays store nothing)")
+                 "Where the node stores its data, and the latest applied cluster file")
       ->type_name("DIRECTORY");
 }
 
@@ -99,7 +105,16 @@ node::NodeOptions NodeProcessOptions::get_node_options(bool needs_data_directory
   if (needs_data_directory && data_directory_.empty()) {
     throw CommandError(ExitCode::kInvalidInput, "--data-directory is required");
   }
-  return {files_.get_cluster_file(), files_.get_keys_file(), name_, data_directory_};
+  const std::filesystem::path cluster_file = files_.get_cluster_file();
+  return {cluster_file, files_.get_keys_file(), name_, data_directory_,
+          std::make_shared<cluster::ConfigSource>(cluster_file, data_directory_)};
+}
+
+node::NodeOptions NodeProcessOptions::get_options_without_file(
+    const std::string& default_name) const {
+  return {"the directory's cluster file", files_.get_keys_file(),
+          name_.empty() ? default_name : name_, data_directory_,
+          std::make_shared<cluster::ConfigSource>("", data_directory_)};
 }
 
 }  // namespace listcast::cli

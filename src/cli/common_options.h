@@ -16,6 +16,11 @@ inline constexpr const char* kDefaultStateDirectory = ".listcast";
 inline constexpr const char* kClusterFileName = "cluster.toml";
 inline constexpr const char* kKeysFileName = "keys.toml";
 
+// Returns the copy of `cluster_file` from when it was last generated, applied or fetched.
+inline std::filesystem::path get_base_file(const std::filesystem::path& cluster_file) {
+  return cluster_file.string() + ".applied";
+}
+
 // Writes `text` to standard output at once, or throws std::system_error.
 void write_output(std::string_view text);
 
@@ -34,6 +39,8 @@ class CommonOptions {
   std::filesystem::path get_keys_file() const;
 
   cluster::ClusterConfig load_config() const;
+  // Returns what the node of `data_directory` would load. A registered one has no cluster file.
+  cluster::ClusterConfig load_node_config(const std::filesystem::path& data_directory) const;
   cluster::ClusterKeys load_keys() const;
   // Returns the bearer token of the operator HTTP API.
   std::string load_admin_token() const;
@@ -54,6 +61,8 @@ class NodeProcessOptions {
   void add_options(CLI::App& app);
   // Throws a CommandError if the name, or a data directory that the node needs, is missing.
   node::NodeOptions get_node_options(bool needs_data_directory) const;
+  // For a node that gets its configuration from the directory.
+  node::NodeOptions get_options_without_file(const std::string& default_name) const;
 
  private:
   CommonOptions files_;

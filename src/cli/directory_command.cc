@@ -6,6 +6,7 @@
 
 #include "cli/common_options.h"
 #include "cli/node_requests.h"
+#include "cli/node_runner.h"
 #include "cluster/reload.h"
 #include "monitor/shard_health.h"
 #include "node/directory_node.h"
@@ -33,8 +34,9 @@ class DirectoryCommand final : public Command {
   ExitCode run_command() override {
     // With an arena of its own, each HTTP worker would retain the memory of its largest answer.
     ::mallopt(M_ARENA_MAX, 2);
-    node::run_directory(options_.get_node_options(/*needs_data_directory=*/true),
-                        directory_options_);
+    run_following_node(
+        options_.get_node_options(/*needs_data_directory=*/true),
+        [this](const auto& options) { node::run_directory(options, directory_options_); });
     return ExitCode::kSuccess;
   }
 

@@ -1,6 +1,6 @@
 #include <CLI/App.hpp>
 
-#include "cli/common_options.h"
+#include "cli/node_runner.h"
 #include "gateway/gateway_node.h"
 
 namespace listcast::cli {
@@ -35,14 +35,16 @@ class GatewayCommand final : public Command {
   bool is_node() const override { return true; }
 
   ExitCode run_command() override {
-    options_.node = node_options_.get_node_options(/*needs_data_directory=*/false);
     if (!certificate_file_.empty()) options_.tls = {certificate_file_, key_file_};
-    gateway::run_gateway(options_);
+    node_options_.run_node([this](const node::NodeOptions& node_options) {
+      options_.node = node_options;
+      gateway::run_gateway(options_);
+    });
     return ExitCode::kSuccess;
   }
 
  private:
-  NodeProcessOptions node_options_;
+  RegistrationOptions node_options_{/*is_gateway=*/true};
   gateway::GatewayOptions options_;
   std::string certificate_file_;
   std::string key_file_;

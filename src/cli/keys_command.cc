@@ -92,7 +92,8 @@ class RotateCommand final : public Command {
     cluster::save_cluster_keys(files.emplace_back(options_.get_keys_file()), keys);
     options_.print_result(
         {{"stage", stage_}, {"changed_files", files}},
-        fmt::format("Distribute {}, then run `listcast reload`.\n{}\n", fmt::join(files, " and "),
+        fmt::format("Distribute {}, then run `listcast reload`{}.\n{}\n", files.back(),
+                    files.size() > 1 ? " and `listcast cluster apply`" : "",
                     is_leaked_ ? kStepAfterLeak : kNextSteps.at(stage_)));
     return ExitCode::kSuccess;
   }

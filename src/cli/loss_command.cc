@@ -56,7 +56,8 @@ class LossListCommand final : public Command {
   }
 
   json fetch_verdicts() {
-    const cluster::ClusterConfig config = options_.load_config();
+    const cluster::ClusterConfig config =
+        find_newest_config(options_.load_config(), options_.load_keys());
     has_telemetry_ = config.relay.telemetry;
     const admin::QueryParameters query = {{"limit", std::to_string(limit_)}};
     if (relay_name_.empty()) {

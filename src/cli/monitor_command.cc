@@ -5,7 +5,7 @@
 
 #include "cli/common_options.h"
 #include "cli/node_requests.h"
-#include "cluster/cluster_file.h"
+#include "cli/node_runner.h"
 #include "cluster/keys_file.h"
 #include "io/event_loop.h"
 #include "io/process_resources.h"
@@ -23,8 +23,7 @@ cluster::ClusterKeys load_monitor_keys(const node::NodeOptions& options) {
 
 void reload_files(const node::NodeOptions& options, monitor::Monitor& monitor) {
   monitor.run_reload([&] {
-    monitor.reload_cluster(cluster::load_cluster_config(options.cluster_file),
-                           load_monitor_keys(options));
+    monitor.reload_cluster(options.config_source->load_config(), load_monitor_keys(options));
   });
 }
 
@@ -44,8 +43,14 @@ class MonitorCommand final : public Command {
   bool is_node() const override { return true; }
 
   ExitCode run_command() override {
-    const node::NodeOptions options = options_.get_node_options(/*needs_data_directory=*/true);
-    const cluster::ClusterConfig config = cluster::load_cluster_config(options.cluster_file);
+    run_following_node(options_.get_node_options(/*needs_data_directory=*/true),
+                       std::bind_front(&MonitorCommand::run_monitor, this));
+    return ExitCode::kSuccess;
+  }
+
+ private:
+  void run_monitor(const node::NodeOptions& options) const {
+    const cluster::ClusterConfig config = options.config_source->load_config();
     const SocketAddress address =
         get_node(config.monitors, "monitor", options.name).admin_address.get_listen_address();
 
@@ -67,10 +72,8 @@ class MonitorCommand final : public Command {
       if (reload_signals.read_signal()) reload_files(options, monitor);
     });
     while (is_running) loop.run_once(kNever);
-    return ExitCode::kSuccess;
   }
 
- private:
   NodeProcessOptions options_;
   int64_t retention_days_ = monitor::Retention().max_age / 24h;
   uint64_t retention_mib_ = monitor::Retention().max_size_bytes >> 20;

@@ -3,10 +3,22 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "admin/visit_concurrently.h"
+#include "fleet/config_client.h"
+#include "io/clock.h"
 
 namespace listcast::cli {
+namespace {
+
+// Longer than a node waits for its reload, so that its answer arrives.
+constexpr std::chrono::milliseconds kRequestTimeout = 15s;
+// A node that was sent SIGHUP just before may be about to accept a new admin token.
+constexpr Duration kTokenChangeTimeout = 2s;
+constexpr Duration kRetryInterval = 100ms;
+
+}  // namespace
 
 std::vector<NodeSummary> select_nodes(const cluster::ClusterConfig& config,
                                       const std::vector<std::string>& names) {
@@ -35,6 +47,38 @@ std::vector<monitor::NodeReport> inspect_directories(const cluster::ClusterConfi
   std::vector<NodeSummary> nodes = list_nodes(config);
   nodes.resize(config.directories.size());
   return inspect_nodes(nodes, files);
+}
+
+std::optional<admin::HttpError> reload_node(const NodeSummary& node,
+                                            const cluster::ClusterKeys& keys) {
+  const TimePoint deadline = io::read_clock() + kTokenChangeTimeout;
+  while (true) {
+    try {
+      monitor::send_node_request(node, keys, [](admin::AdminClient client) {
+        client.timeout = kRequestTimeout;
+        return client.request_json(admin::Method::kPost, "/v1/reload");
+      });
+      return std::nullopt;
+    } catch (const admin::HttpError& error) {
+      if (error.get_status() != 401 || io::read_clock() >= deadline) return error;
+    }
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+}
+
+std::string describe_reload_error(const admin::HttpError& error) {
+  return fmt::format("{}: {}", error.get_status() == 409 ? "refused" : "failed", error.what());
+}
+
+cluster::ClusterConfig find_newest_config(cluster::ClusterConfig config,
+                                          const cluster::ClusterKeys& keys) {
+  try {
+    std::optional<cluster::ClusterConfig> stored = fleet::fetch_stored_config(config, keys);
+    return stored && stored->revision > config.revision ? std::move(*stored) : std::move(config);
+  } catch (const std::runtime_error&) {
+    // The nodes of `config` may work without the directory.
+    return config;
+  }
 }
 
 admin::AdminClient make_admin_client(const SocketAddress& address, const std::string& token) {

@@ -26,6 +26,15 @@ std::vector<monitor::NodeReport> inspect_nodes(const std::vector<NodeSummary>& n
 std::vector<monitor::NodeReport> inspect_directories(const cluster::ClusterConfig& config,
                                                      const monitor::LocalFiles& files);
 
+// Returns the error unless the node has reloaded its files. A refusal has the status 409.
+std::optional<admin::HttpError> reload_node(const NodeSummary& node,
+                                            const cluster::ClusterKeys& keys);
+std::string describe_reload_error(const admin::HttpError& error);
+
+// Returns the directory's cluster file if that answers with a later revision, and else `config`.
+cluster::ClusterConfig find_newest_config(cluster::ClusterConfig config,
+                                          const cluster::ClusterKeys& keys);
+
 admin::AdminClient make_admin_client(const SocketAddress& address, const std::string& token);
 
 // Returns the exit code that describes a failed request.

@@ -6,6 +6,7 @@
 
 #include "cli/common_options.h"
 #include "cli/node_requests.h"
+#include "cli/node_runner.h"
 #include "http/client.h"
 #include "io/clock.h"
 #include "node/relay_node.h"
@@ -29,12 +30,12 @@ class RelayCommand final : public Command {
   bool is_node() const override { return true; }
 
   ExitCode run_command() override {
-    node::run_relay(options_.get_node_options(/*needs_data_directory=*/false));
+    options_.run_node(node::run_relay);
     return ExitCode::kSuccess;
   }
 
  private:
-  NodeProcessOptions options_;
+  RegistrationOptions options_{/*is_gateway=*/false};
 };
 
 // Returns the error that ends the wait at its deadline, or nothing if the relay has exited. A
@@ -63,7 +64,8 @@ class DrainCommand final : public Command {
   }
 
   ExitCode run_command() override {
-    const cluster::ClusterConfig config = options_.load_config();
+    const cluster::ClusterConfig config =
+        find_newest_config(options_.load_config(), options_.load_keys());
     const admin::AdminClient client =
         make_admin_client(get_node(config.relays, "relay", name_).admin_address.advertised,
                           options_.load_admin_token());

@@ -2,40 +2,15 @@
 
 #include <CLI/App.hpp>
 #include <nlohmann/json.hpp>
-#include <thread>
 
 #include "admin/visit_concurrently.h"
 #include "cli/common_options.h"
 #include "cli/node_requests.h"
 #include "cli/table.h"
-#include "io/clock.h"
 #include "monitor/node_report.h"
 
 namespace listcast::cli {
 namespace {
-
-// Longer than a node waits for its reload, so that its answer arrives.
-constexpr std::chrono::milliseconds kRequestTimeout = 15s;
-// A node that was sent SIGHUP just before may be about to accept a new admin token.
-constexpr Duration kTokenChangeTimeout = 2s;
-constexpr Duration kRetryInterval = 100ms;
-
-std::optional<admin::HttpError> reload_node(const NodeSummary& node,
-                                            const cluster::ClusterKeys& keys) {
-  const TimePoint deadline = io::read_clock() + kTokenChangeTimeout;
-  while (true) {
-    try {
-      monitor::send_node_request(node, keys, [](admin::AdminClient client) {
-        client.timeout = kRequestTimeout;
-        return client.request_json(admin::Method::kPost, "/v1/reload");
-      });
-      return std::nullopt;
-    } catch (const admin::HttpError& error) {
-      if (error.get_status() != 401 || io::read_clock() >= deadline) return error;
-    }
-    std::this_thread::sleep_for(kRetryInterval);
-  }
-}
 
 // Clients need the relays to have a change first. A gateway is the client of its browsers, and the
 // others learn of the change from the directory.
@@ -51,13 +26,18 @@ class ReloadCommand final : public Command {
         app.add_option("name", names_, "Reload only these nodes or sites")->type_name("NAME");
     app.add_flag("--local", is_local_, "The nodes run on this machine: use the address they bind")
         ->needs(names);
+    app.add_option("--data-directory", data_directory_,
+                   "With --local: the node's, which may have a later cluster file")
+        ->type_name("DIRECTORY");
     options_.add_all_options(app);
     app.footer("Each node reads its own copies. Exits with 0 only if every node accepts them.");
   }
 
   ExitCode run_command() override {
-    const cluster::ClusterConfig config = options_.load_config();
     const cluster::ClusterKeys keys = options_.load_keys();
+    const cluster::ClusterConfig config = is_local_
+                                              ? options_.load_node_config(data_directory_)
+                                              : find_newest_config(options_.load_config(), keys);
     std::vector<NodeSummary> nodes = select_nodes(config, names_);
     for (NodeSummary& node : nodes) {
       const bool is_gateway = node.key_role == cluster::KeyRole::kGateway;
@@ -80,7 +60,7 @@ class ReloadCommand final : public Command {
       std::string result = "reloaded";
       if (const std::optional<admin::HttpError>& error = errors[index]) {
         const bool is_refused = error->get_status() == 409;
-        result = fmt::format("{}: {}", is_refused ? "refused" : "failed", error->what());
+        result = describe_reload_error(*error);
         entry["error"] = error->what();
         exit_code = is_refused ? ExitCode::kInvalidInput : get_exit_code(*error);
       }
@@ -93,6 +73,7 @@ class ReloadCommand final : public Command {
  private:
   CommonOptions options_;
   std::vector<std::string> names_;
+  std::string data_directory_;
   bool is_local_ = false;
 };
 

@@ -73,8 +73,11 @@ Reports wait_for_stops(const DirectoryNodes& nodes, Duration timeout) {
                                    nodes.get_name(*index)));
   }
   for (size_t index = 0; index < reports.size(); ++index) {
-    if (reports[index].status.at("cluster_fingerprint") ==
-        cluster::compute_fingerprint(nodes.get_config()))
+    // A node with an empty disk has missed the registrations.
+    if (reports[index].status.value("directory_fingerprint", "") ==
+            cluster::compute_directory_fingerprint(nodes.get_config()) ||
+        reports[index].status.at("cluster_fingerprint") ==
+            cluster::compute_fingerprint(nodes.get_config()))
       continue;
     throw CommandError(ExitCode::kCheckFailed,
                        fmt::format("{} runs on another cluster file; distribute this one first",

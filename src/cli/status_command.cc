@@ -78,13 +78,16 @@ class StatusCommand final : public Command {
   }
 
   ExitCode run_command() override {
-    const cluster::ClusterConfig config = options_.load_config();
-    const LocalFiles files{cluster::compute_fingerprint(config), options_.load_keys()};
+    cluster::ClusterConfig config = options_.load_config();
+    LocalFiles files{.keys = options_.load_keys()};
     cluster::require_keys(files.keys, cluster::KeyRole::kMonitor);
-    const std::vector<NodeSummary> nodes = select_nodes(config, names_);
+    std::vector<NodeSummary> nodes;
     std::vector<NodeReport> reports;
     const TimePoint deadline = io::read_clock() + std::chrono::seconds(wait_seconds_);
     while (true) {
+      config = find_newest_config(std::move(config), files.keys);
+      files.cluster_fingerprint = cluster::compute_fingerprint(config);
+      nodes = select_nodes(config, names_);
       reports = inspect_nodes(nodes, files);
       if (summarize_reports(reports) == ExitCode::kSuccess || io::read_clock() >= deadline) break;
       std::this_thread::sleep_for(kPollInterval);

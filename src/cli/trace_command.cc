@@ -7,6 +7,7 @@
 #include "cli/check_name.h"
 #include "cli/common_options.h"
 #include "cli/event_text.h"
+#include "cli/node_requests.h"
 #include "cli/table.h"
 #include "monitor/call_trace.h"
 
@@ -104,8 +105,10 @@ class TraceCommand final : public Command {
 
   ExitCode run_command() override {
     check_name("call", call_name_);
-    json trace = monitor::trace_call({options_.load_config(), options_.load_admin_token()},
-                                     call_name_, {.sender = sender_, .receiver = receiver_});
+    json trace =
+        monitor::trace_call({find_newest_config(options_.load_config(), options_.load_keys()),
+                             options_.load_admin_token()},
+                            call_name_, {.sender = sender_, .receiver = receiver_});
     check_member(trace, sender_);
     check_member(trace, receiver_);
     std::erase_if(trace["flows"].get_ref<json::array_t&>(), [&](const json& flow) {

@@ -39,6 +39,13 @@ uint32_t find_next_serial(const std::vector<Node>& nodes, uint32_t last_serial, 
   throw ConfigError(fmt::format("the cluster already has the maximum of {} such nodes", max_id));
 }
 
+uint32_t allocate_relay_serial(ClusterConfig& config) {
+  const uint32_t serial = find_next_serial(config.relays, config.revision, kMaxRelayId);
+  // A serial number that wraps cannot be read from the id.
+  if (serial > kMaxRelayId) config.revision = serial;
+  return serial;
+}
+
 // Rosters, verdicts and histories may still name a removed relay. `revision` stays at or above its
 // serial number, so the file needs no key that older clients would refuse.
 void remove_relays(ClusterConfig& config, const auto& is_removed) {
@@ -67,11 +74,13 @@ void assign_addresses(Node& node, NodeKind kind, size_t node_index,
 
 }  // namespace
 
+RelayId allocate_relay_id(ClusterConfig& config) {
+  return RelayId{convert_serial_to_id(allocate_relay_serial(config), kMaxRelayId)};
+}
+
 RelayNode& add_relay(ClusterConfig& config, const std::string& site,
                      const AddressAllocator& allocate_address) {
-  const uint32_t serial = find_next_serial(config.relays, config.revision, kMaxRelayId);
-  // A serial number that wraps cannot be read from the id.
-  if (serial > kMaxRelayId) config.revision = serial;
+  const uint32_t serial = allocate_relay_serial(config);
   // Unless the serial numbers have a gap, no relay was ever removed.
   const size_t first_index = serial == config.relays.size() + 1 ? 0 : serial;
   RelayNode relay{find_unused_name(config.relays, site + "-relay-", first_index),

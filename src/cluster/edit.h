@@ -9,6 +9,9 @@
 // Changes to a cluster file. Each throws ConfigError; validate or save the result afterwards.
 namespace listcast::cluster {
 
+// Returns the id that add_relay would give a relay. The caller adds that relay.
+RelayId allocate_relay_id(ClusterConfig& config);
+
 // A relay gets a name that no removed relay had, and such an id until the ids wrap.
 RelayNode& add_relay(ClusterConfig& config, const std::string& site,
                      const AddressAllocator& allocate_address);

@@ -25,6 +25,8 @@ void check_other_keys(const ClusterConfig& previous, const ClusterConfig& next) 
                                "file's content, set `revision = {}` in it",
                                next.revision, previous.revision, previous.revision + 1));
   }
+  // In two revisions, a relay can leave and register again.
+  if (next.revision - previous.revision >= 2) return;
   for (size_t index = 0; index < next.relays.size(); ++index) {
     const RelayNode& relay = next.relays[index];
     if (const RelayNode* previous_relay = find_node(previous.relays, relay.name)) {
@@ -92,6 +94,12 @@ void check_start_settings(const ClusterConfig& previous, const ClusterConfig& ne
     check_setting("relay.max_thread_count", previous.relay.max_thread_count,
                   next.relay.max_thread_count);
   }
+  const RelayNode* previous_relay = find_node(previous.relays, node_name);
+  const RelayNode* next_relay = find_node(next.relays, node_name);
+  if (previous_relay != nullptr && next_relay != nullptr) {
+    check_setting(next_relay->name + ".id", to_integer(previous_relay->id),
+                  to_integer(next_relay->id));
+  }
   std::map<std::pair<std::string, PortKind>, NodeAddress> old_addresses;
   for (const NodePort& port : list_ports(previous)) {
     if (node_name.empty() || port.node_name == node_name)
@@ -117,6 +125,13 @@ void check_start_settings(const ClusterConfig& previous, const ClusterConfig& ne
 
 std::string compute_fingerprint(const ClusterConfig& config) {
   return hash_text(format_cluster_config(config));
+}
+
+std::string compute_directory_fingerprint(const ClusterConfig& config) {
+  return compute_fingerprint({.name = config.name,
+                              .directories = config.directories,
+                              .directory = config.directory,
+                              .directory_keys = config.directory_keys});
 }
 
 std::string compute_fingerprint(const ClusterKeys& keys, KeyRole role) {

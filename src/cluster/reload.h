@@ -26,5 +26,7 @@ void check_start_settings(const ClusterConfig& previous, const ClusterConfig& ne
 // operator who has loaded which file. Comments and layout do not affect them.
 std::string compute_fingerprint(const ClusterConfig& config);
 std::string compute_fingerprint(const ClusterKeys& keys, KeyRole role);
+// Covers only the cluster's name and the directory's nodes, settings and keys.
+std::string compute_directory_fingerprint(const ClusterConfig& config);
 
 }  // namespace listcast::cluster

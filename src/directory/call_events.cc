@@ -107,6 +107,10 @@ std::string make_archive_name(std::string_view call_name, uint64_t identity_hash
   return fmt::format("{}{}revocation {:x}", call_name, kOverflowSeparator, identity_hash);
 }
 
+std::string make_blob_name(std::string_view call_name, std::string_view key) {
+  return fmt::format("{}{}blob {}", call_name, kOverflowSeparator, key);
+}
+
 std::string_view get_call_name(std::string_view register_name) {
   return register_name.substr(0, register_name.find(kOverflowSeparator));
 }

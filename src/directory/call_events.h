@@ -23,6 +23,8 @@ CallEvent decode_event(std::string_view register_name, const proto::CallEvent& e
 std::string make_overflow_name(std::string_view call_name, uint64_t last_version);
 // The same holds for the archive register of one identity's revocation.
 std::string make_archive_name(std::string_view call_name, uint64_t identity_hash);
+// And for a register that holds opaque bytes.
+std::string make_blob_name(std::string_view call_name, std::string_view key);
 // Returns the call of such a register, and any other name unchanged.
 std::string_view get_call_name(std::string_view register_name);
 

@@ -135,6 +135,11 @@ OperationResult CallRecord::dispatch_operation(const Operation& operation) {
       begin_change();
       erase_archived_revocations(value_, operation.revocations, version_);
       break;
+    case Kind::kReplaceBlob:
+      if (get_value().blob() != operation.expected_blob) break;
+      begin_change();
+      value_.set_blob(operation.blob);
+      break;
     case Kind::kRead:
     case Kind::kCompare:
       break;
@@ -192,7 +197,7 @@ ValuePointer CallRecord::build_value() {
       member->join_time_s = secret.join_ms() / 1000;
   }
   value_.set_has_room_state(roster.settings != membership::CallSettings{} ||
-                            !value_.moderations().empty() ||
+                            !value_.moderations().empty() || !value_.blob().empty() ||
                             std::ranges::any_of(roster.members, has_room_state));
   value_.set_roster(encode_roster(roster));
   value_.set_version(version_);

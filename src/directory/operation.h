@@ -45,6 +45,8 @@ struct Operation {
     kUpdateMember,
     kUpdateCall,
     kCreateCall,
+    // Sets a blob register to `blob` if it holds `expected_blob`. No blob is written twice.
+    kReplaceBlob,
   };
 
   Kind kind{};
@@ -101,6 +103,8 @@ struct Operation {
   uint32_t profile_sequence = 0;
   // Shared, because few operations have one.
   std::shared_ptr<const RoomUpdate> update;
+  std::string expected_blob;
+  std::string blob;
 
   bool presents_token() const { return requester != 0 && token_key != 0; }
 };

@@ -82,7 +82,7 @@ void Purger::check_shard(Shard& shard) {
 
 bool Purger::is_live(const Register& entry) const {
   return entry.has_active_call() ||
-         (entry.value && (!entry.value->events().empty() ||
+         (entry.value && (!entry.value->events().empty() || !entry.value->blob().empty() ||
                           has_unexpired_revocation(*entry.value, context_.now - entry.value_time,
                                                    context_.get_revocation_clock())));
 }

@@ -629,6 +629,24 @@ void Replica::read_register(TimePoint now, const std::string& name,
       [callback = std::move(handle_result)](const auto& result) { callback(result.commit); });
 }
 
+void Replica::replace_blob(TimePoint now, const std::string& name, std::string expected,
+                           std::string blob, std::function<void(CommitPointer)> handle_result) {
+  Shard* shard = implementation_->advance_time(now).context_.find_call_shard(name);
+  if (shard == nullptr) return handle_result(nullptr);
+  implementation_->proposer_.submit_operation(
+      *shard, name,
+      {.kind = Operation::Kind::kReplaceBlob,
+       .expected_blob = std::move(expected),
+       .blob = std::move(blob)},
+      [callback = std::move(handle_result)](const auto& result) { callback(result.commit); });
+}
+
+std::string Replica::peek_blob(const std::string& name) const {
+  Shard* shard = implementation_->context_.find_call_shard(name);
+  const Register* entry = shard != nullptr ? shard->find_register(name) : nullptr;
+  return entry != nullptr && entry->value ? entry->value->blob() : "";
+}
+
 ShardSnapshot Replica::export_shard(uint32_t index, const std::string& after_name,
                                     size_t limit) const {
   const std::vector<Shard*>& shards = implementation_->context_.shard_table;

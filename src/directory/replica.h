@@ -287,6 +287,12 @@ class Replica {
   // its overflow or archive registers. That is null without a majority, or on another node.
   void read_register(TimePoint now, const std::string& name,
                      std::function<void(CommitPointer)> handle_result);
+  // Like read_register, after it has set a blob register that holds `expected` to `blob`. A null
+  // commit leaves the outcome unknown.
+  void replace_blob(TimePoint now, const std::string& name, std::string expected, std::string blob,
+                    std::function<void(CommitPointer)> handle_result);
+  // Returns the blob that this node has accepted, which may be old or never committed.
+  std::string peek_blob(const std::string& name) const;
   // Replaces this disk's copy, and reports kInstalled when that is durable. The shard starts once
   // all its replicas have this timeline.
   void install_shard(TimePoint now, const ShardInstallation& installation,

@@ -9,13 +9,11 @@
 #include "cluster/find_node.h"
 #include "cluster/validate.h"
 #include "discovery/node_list.pb.h"
+#include "discovery/signature.h"
 #include "membership/roster_codec.h"
 
 namespace listcast::discovery {
 namespace {
-
-// A rotation has two keys. The limit bounds the work that a forged list causes.
-constexpr int kMaxSignatureCount = 4;
 
 Key hash_nodes(const proto::SignedList& list) {
   Key hash;
@@ -33,20 +31,6 @@ ListVersion get_version(const proto::SignedList& list) {
 std::string summarize_list(const proto::SignedList& list) {
   return fmt::format("listcast node list 1 {} {} {:02x}", list.revision(), list.edit_time_ms(),
                      fmt::join(hash_nodes(list), ""));
-}
-
-bool is_signed_by(const proto::SignedList& list, const std::vector<Key>& keys) {
-  const std::string summary = summarize_list(list);
-  for (const std::string& signature : list.signatures()) {
-    for (const Key& key : keys) {
-      if (signature.size() == crypto_sign_BYTES &&
-          crypto_sign_verify_detached(as_bytes(signature).data(), as_bytes(summary).data(),
-                                      summary.size(), key.data()) == 0) {
-        return true;
-      }
-    }
-  }
-  return false;
 }
 
 proto::Nodes encode_nodes(const cluster::ClusterConfig& config) {
@@ -156,17 +140,7 @@ SignedList sign_node_list(const cluster::ClusterConfig& config, WallTime edit_ti
   list.set_revision(config.revision);
   list.set_edit_time_ms(edit_time.time_since_epoch() / 1ms);
   list.set_nodes(encode_nodes(config).SerializeAsString());
-  const std::string summary = summarize_list(list);
-  for (const cluster::DirectoryKey& key : keys) {
-    if (list.signatures_size() == kMaxSignatureCount) break;
-    Key public_key;
-    std::array<uint8_t, crypto_sign_SECRETKEYBYTES> secret_key;
-    crypto_sign_seed_keypair(public_key.data(), secret_key.data(), key.signing_seed.data());
-    std::array<uint8_t, crypto_sign_BYTES> signature;
-    crypto_sign_detached(signature.data(), nullptr, as_bytes(summary).data(), summary.size(),
-                         secret_key.data());
-    list.add_signatures(signature.data(), signature.size());
-  }
+  add_signatures(summarize_list(list), keys, *list.mutable_signatures());
   return {get_version(list), list.SerializeAsString()};
 }
 
@@ -185,7 +159,7 @@ NodeList open_node_list(std::string_view bytes, const std::vector<Key>& trusted_
     throw std::runtime_error(fmt::format("the {} bytes are not a node list", bytes.size()));
   }
   const auto check_signature = [&](const std::vector<Key>& keys) {
-    if (is_signed_by(list, keys)) return;
+    if (has_signature(summarize_list(list), list.signatures(), keys)) return;
     throw std::runtime_error("no trusted directory key has signed the node list");
   };
   if (!trusted_keys.empty()) check_signature(trusted_keys);

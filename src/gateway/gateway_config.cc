@@ -3,7 +3,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include "cluster/cluster_file.h"
+#include <algorithm>
+
 #include "cluster/find_node.h"
 #include "cluster/key_roles.h"
 #include "cluster/keys_file.h"
@@ -13,8 +14,7 @@ namespace listcast::gateway {
 std::shared_ptr<const GatewayConfig> load_gateway_config(const node::NodeOptions& options,
                                                          bool issues_tokens) {
   auto config = std::make_shared<GatewayConfig>();
-  config->topology =
-      std::make_shared<topology::Topology>(cluster::load_cluster_config(options.cluster_file));
+  config->topology = std::make_shared<topology::Topology>(options.config_source->load_config());
   const cluster::ClusterKeys keys = cluster::load_cluster_keys(options.keys_file);
   cluster::require_keys(keys, cluster::KeyRole::kGateway);
   config->keys = cluster::select_keys(keys, cluster::KeyRole::kGateway);

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <nlohmann/json_fwd.hpp>
+
+#include "base/random.h"
 #include "cluster/cluster_keys.h"
 #include "node/node_options.h"
 #include "topology/topology.h"

@@ -1,5 +1,8 @@
 #include "gateway/health_monitor.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "gateway/cluster_probe.h"
 #include "tunnel/ping.h"
 

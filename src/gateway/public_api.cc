@@ -67,11 +67,13 @@ http::HttpResponse serve_file(const http::HttpRequest& request) {
 void add_public_routes(http::Server& server, const ConfigSource& get_config, bool issues_tokens) {
   server.add_route({.pattern = "/v1/gateways"}, [=](const http::HttpRequest&) {
     const std::shared_ptr<const GatewayConfig> config = get_config();
-    // Pages that load together get different gateways.
-    const std::string random_name = std::to_string(SystemRandom()());
-    http::HttpResponse response = http::make_json_response(
-        {{"gateways", describe_gateways(list_gateways(*config, random_name))},
-         {"issues_tokens", issues_tokens}});
+    // Pages that load together get different gateways of a large cluster.
+    auto nodes = list_gateways(*config, std::to_string(SystemRandom()()));
+    std::ranges::sort(nodes, std::less());
+    nlohmann::json gateways = describe_gateways(nodes);
+    for (nlohmann::json& gateway : gateways) gateway.erase("machine");
+    http::HttpResponse response =
+        http::make_json_response({{"gateways", gateways}, {"issues_tokens", issues_tokens}});
     // Rooms probe a gateway with this request.
     response.allows_cross_origin_fetch = true;
     return response;

@@ -4,9 +4,9 @@
 #include <memory>
 #include <set>
 
+#include "admin/periodic_task.h"
 #include "monitor/cluster_access.h"
 #include "monitor/event_key.h"
-#include "monitor/periodic_task.h"
 #include "monitor/relay_poller.h"
 
 namespace listcast::monitor {
@@ -51,7 +51,7 @@ class Fleet {
  private:
   struct Node {
     RelayPoller poller;
-    std::optional<PeriodicTask> task;
+    std::optional<admin::PeriodicTask> task;
   };
   struct RemovedNode {
     std::shared_ptr<Node> node;
@@ -83,7 +83,7 @@ class Fleet {
   std::shared_ptr<EventMap> explained_silences_;
   std::map<std::string, std::shared_ptr<Node>> nodes_;
   std::map<std::string, RemovedNode> removed_nodes_;
-  std::optional<PeriodicTask> limit_task_;
+  std::optional<admin::PeriodicTask> limit_task_;
 };
 
 }  // namespace listcast::monitor

@@ -6,8 +6,8 @@
 #include <mutex>
 #include <nlohmann/json.hpp>
 
+#include "admin/periodic_task.h"
 #include "monitor/history.h"
-#include "monitor/periodic_task.h"
 
 namespace listcast::monitor {
 
@@ -95,7 +95,7 @@ class HistoryStore {
   double unwritten_since_ = HistoryQuery().until;
 
   std::condition_variable write_ended_;
-  std::optional<PeriodicTask> task_;
+  std::optional<admin::PeriodicTask> task_;
 };
 
 }  // namespace listcast::monitor

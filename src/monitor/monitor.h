@@ -3,12 +3,12 @@
 #include <memory>
 
 #include "admin/admin_server.h"
+#include "admin/periodic_task.h"
 #include "cluster/cluster_config.h"
 #include "cluster/cluster_keys.h"
 #include "monitor/call_resolver.h"
 #include "monitor/directory_outage_log.h"
 #include "monitor/history_store.h"
-#include "monitor/periodic_task.h"
 
 namespace listcast::monitor {
 
@@ -65,8 +65,8 @@ class Monitor {
   std::shared_ptr<Fleet> fleet_;
   std::shared_ptr<NodePoller> nodes_;
   std::string keys_fingerprint_;
-  PeriodicTask store_task_;
-  PeriodicTask resolve_task_;
+  admin::PeriodicTask store_task_;
+  admin::PeriodicTask resolve_task_;
   admin::AdminServer server_;
 };
 

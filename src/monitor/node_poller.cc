@@ -36,7 +36,7 @@ NodePoller::NodePoller(cluster::ClusterConfig config, const cluster::ClusterKeys
 }
 
 NodePoller::~NodePoller() {
-  for (PeriodicTask& task : tasks_) task.request_stop();
+  for (admin::PeriodicTask& task : tasks_) task.request_stop();
 }
 
 void NodePoller::poll_node(size_t index) {

@@ -5,9 +5,9 @@
 #include <vector>
 
 #include "admin/metrics_writer.h"
+#include "admin/periodic_task.h"
 #include "monitor/fleet.h"
 #include "monitor/node_report.h"
-#include "monitor/periodic_task.h"
 #include "monitor/shard_health.h"
 
 namespace listcast::monitor {
@@ -40,7 +40,7 @@ class NodePoller {
   std::vector<cluster::NodeSummary> nodes_;
   mutable std::mutex mutex_;  // Guards reports_
   std::vector<std::pair<TimePoint, NodeReport>> reports_;
-  std::list<PeriodicTask> tasks_;
+  std::list<admin::PeriodicTask> tasks_;
 };
 
 }  // namespace listcast::monitor

@@ -161,6 +161,7 @@ json format_status(const DirectoryNodeStatus& status) {
           {"safe_to_restart", replica.is_safe_to_restart},
           {"write_delay_seconds", to_seconds(replica.write_delay)},
           {"cluster_fingerprint", status.cluster_fingerprint},
+          {"directory_fingerprint", status.directory_fingerprint},
           {"keys_fingerprint", status.keys_fingerprint},
           {"shard_count", replica.shard_count},
           {"recovered_shard_count", replica.recovered_shard_count},
@@ -423,7 +424,9 @@ std::unique_ptr<admin::AdminServer> start_directory_api(const SocketAddress& add
         access, {Action::kKick, request.get_parameter("call"), request.get_parameter("identity")});
   });
   server->set_privileged_tokens(cluster::list_peer_tokens(keys));
+  server->set_gateway_tokens(cluster::list_gateway_keys(keys));
   add_disk_routes(*server, access);
+  if (access.add_routes) access.add_routes(*server);
   server->start();
   return server;
 }

@@ -14,6 +14,7 @@ struct DirectoryNodeStatus {
   std::string name;
   std::string site;
   std::string cluster_fingerprint;
+  std::string directory_fingerprint;
   std::string keys_fingerprint;
   // Not empty while the node is out of service because a write failed.
   std::string storage_error;
@@ -27,11 +28,13 @@ struct DirectoryNodeStatus {
   backend::WebhookStatus webhook;
 };
 
-// How the HTTP threads reach the running node. Both functions are thread-safe.
+// How the HTTP threads reach the running node. The first two functions are thread-safe.
 struct DirectoryAccess {
   std::function<DirectoryNodeStatus()> get_status;
   // Calls the visitor on the replica's thread and waits. Returns false if there is no replica.
   std::function<bool(const std::function<void(directory::Replica&)>&)> visit_replica;
+  // Adds further routes before the server starts.
+  std::function<void(admin::AdminServer&)> add_routes;
 };
 
 // Calls `access.visit_replica`, and throws HttpError 503 if there is no replica.

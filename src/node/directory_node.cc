@@ -5,9 +5,9 @@
 
 #include <csignal>
 
+#include "admin/periodic_task.h"
 #include "backend/backend_server.h"
 #include "base/token_bucket.h"
-#include "cluster/cluster_file.h"
 #include "cluster/directory_step.h"
 #include "cluster/edit.h"
 #include "cluster/find_node.h"
@@ -16,12 +16,14 @@
 #include "cluster/reload.h"
 #include "directory/disk_storage.h"
 #include "discovery/list_responder.h"
+#include "fleet/config_service.h"
 #include "io/clock.h"
 #include "io/event_loop.h"
 #include "io/signal_reader.h"
 #include "node/directory_api.h"
 #include "node/node_socket.h"
 #include "node/relay_query_sink.h"
+#include "node/replica_blobs.h"
 #include "node/version_warning.h"
 
 namespace listcast::node {
@@ -42,6 +44,7 @@ constexpr double kMaxIterationsPerSecond = 125;
 constexpr double kMaxIterationBurst = 50;
 constexpr Duration kStorageRetryInterval = 2s;
 constexpr Duration kStatusInterval = 250ms;
+constexpr Duration kConfigBatchInterval = 200ms;
 constexpr Duration kShutdownPollInterval = 10ms;
 
 const cluster::DirectoryNode& get_own_node(const directory::ReplicaOptions& config) {
@@ -55,7 +58,7 @@ const cluster::DirectoryNode& get_own_node(const directory::ReplicaOptions& conf
 
 directory::ReplicaOptions load_config(const NodeOptions& options) {
   directory::ReplicaOptions config{
-      std::make_shared<cluster::ClusterConfig>(cluster::load_cluster_config(options.cluster_file)),
+      std::make_shared<cluster::ClusterConfig>(options.config_source->load_config()),
       cluster::load_cluster_keys(options.keys_file), options.name};
   cluster::require_keys(config.keys, cluster::KeyRole::kDirectory);
   cluster::check_directory_keys(*config.cluster, config.keys);
@@ -115,15 +118,10 @@ class DirectoryNode {
         replica_->handle_client_datagram(now, source, datagram, queue_delay);
       });
     });
-    api_ =
-        start_directory_api(get_own_node(config_).admin_address.get_listen_address(), config_.keys,
-                            {[this] { return loop_.call([this] { return get_status(); }); },
-                             [this](const auto& visitor) {
-                               return loop_.call([&] {
-                                 if (replica_) visitor(*replica_);
-                                 return replica_ != nullptr;
-                               });
-                             }});
+    api_ = start_directory_api(get_own_node(config_).admin_address.get_listen_address(),
+                               config_.keys, access_);
+    config_task_.emplace(0s, kConfigBatchInterval,
+                         [this] { config_service_.run_batch(io::read_clock()); });
     spdlog::info("directory {} serves clients on {}", options.name,
                  client_socket_.get_local_address().to_string());
   }
@@ -132,6 +130,7 @@ class DirectoryNode {
   ~DirectoryNode() {
     replica_.reset();
     const std::future<void> stopped = std::async(std::launch::async, [this] {
+      config_task_.reset();
       backend_server_.reset();
       api_->stop();
     });
@@ -359,6 +358,7 @@ class DirectoryNode {
       }
       api_->set_tokens(cluster::list_directory_tokens(config.keys));
       api_->set_privileged_tokens(cluster::list_peer_tokens(config.keys));
+      api_->set_gateway_tokens(cluster::list_gateway_keys(config.keys));
       if (cluster::compute_fingerprint(*config.cluster) != status_.cluster_fingerprint)
         edit_time_ = std::max<WallTime>(edit_time_ + 1ms, io::read_wall_clock());
       config_ = std::move(config);
@@ -369,9 +369,11 @@ class DirectoryNode {
   void describe_config() {
     list_responder_.set_list(
         discovery::sign_node_list(*config_.cluster, edit_time_, config_.keys.directory));
+    config_service_.set_running_config(options_.name, config_.cluster, config_.keys);
     status_.name = options_.name;
     status_.site = get_own_node(config_).site;
     status_.cluster_fingerprint = cluster::compute_fingerprint(*config_.cluster);
+    status_.directory_fingerprint = cluster::compute_directory_fingerprint(*config_.cluster);
     status_.keys_fingerprint =
         cluster::compute_fingerprint(config_.keys, cluster::KeyRole::kDirectory);
   }
@@ -429,7 +431,19 @@ class DirectoryNode {
   std::unique_ptr<directory::DiskStorage> storage_;
   // Null from stop_replica until the database is open again.
   std::unique_ptr<directory::Replica> replica_;
+  const DirectoryAccess access_{
+      [this] { return loop_.call([this] { return get_status(); }); },
+      [this](const auto& visitor) {
+        return loop_.call([&] {
+          if (replica_) visitor(*replica_);
+          return replica_ != nullptr;
+        });
+      },
+      [this](admin::AdminServer& server) { config_service_.add_routes(server); }};
+  ReplicaBlobs blobs_{access_};
+  fleet::ConfigService config_service_{blobs_};
   std::unique_ptr<admin::AdminServer> api_;
+  std::optional<admin::PeriodicTask> config_task_;
   // Each is null unless the backend file has its table.
   std::unique_ptr<backend::WebhookSender> webhook_;
   std::unique_ptr<backend::BackendServer> backend_server_;

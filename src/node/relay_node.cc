@@ -4,7 +4,6 @@
 
 #include <csignal>
 
-#include "cluster/cluster_file.h"
 #include "cluster/find_node.h"
 #include "cluster/key_roles.h"
 #include "cluster/keys_file.h"
@@ -33,7 +32,7 @@ const cluster::RelayNode& get_own_node(const NodeOptions& options,
 
 relay::RelayConfig load_config(const NodeOptions& options) {
   relay::RelayConfig config{
-      std::make_shared<topology::Topology>(cluster::load_cluster_config(options.cluster_file)),
+      std::make_shared<topology::Topology>(options.config_source->load_config()),
       cluster::load_cluster_keys(options.keys_file)};
   cluster::require_keys(config.keys, cluster::KeyRole::kRelay);
   return config;

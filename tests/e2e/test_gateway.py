@@ -263,7 +263,8 @@ def test_meeting_page_is_served_over_tls(cluster: Cluster) -> None:
     cluster.wait_until_ready(name)
     cluster.reload_nodes()
     gateways = join_call(cluster, "ann").read_message("joined")["gateways"]
-    assert gateways[-1] == {"name": name, "site": "site-0", "url": url}
+    assert [(entry["site"], entry["url"]) for entry in gateways if entry["name"] == name] == [
+        ("site-0", url)]
     handler = urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=certificate))
     with urllib.request.build_opener(urllib.request.ProxyHandler({}), handler).open(url) as page:
         assert b"<html" in page.read()

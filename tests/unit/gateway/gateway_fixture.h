@@ -48,7 +48,9 @@ class GatewayFixture : public client::CallFixture {
         network_, kFirstBrowserHost + browsers_.size(),
         random_, [this](const std::string& url) -> auto& { return gateways_.at(std::stoul(url)); },
         browser::SessionOptions{{std::to_string(gateway_index)},
-                                create_token(identity, {}, call_name)});
+                                create_token(identity, {}, call_name),
+                                {true, true},
+                                accepts_redirect_});
   }
 
   // Runs for `duration`, and expects each of `browsers` to receive exactly the frames that the
@@ -79,6 +81,8 @@ class GatewayFixture : public client::CallFixture {
     }
   }
 
+  // Of the browsers that are added later.
+  bool accepts_redirect_ = false;
   std::deque<testing::MemoryGateway> gateways_;
   std::deque<testing::MemoryBrowser> browsers_;
 };

@@ -197,7 +197,7 @@ void check_filtered_relay_is_no_crash(bool answers_monitor) {
   io::UdpSocket socket(SocketAddress::from_ipv4(0x7f000001, 0));
   cluster::RelayNode node = filtered_relay->get_node();
   node.client_address = {socket.get_local_address()};
-  const PeriodicTask responder(0s, 5ms, [&] {
+  const admin::PeriodicTask responder(0s, 5ms, [&] {
     for (const ReceivedBatch& batch : socket.receive_batch()) {
       if (answers_monitor || remaining_relay.was_asked_to_ping)
         socket.send_datagram(batch.source, batch.bytes);

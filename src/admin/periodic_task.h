@@ -9,7 +9,7 @@
 
 #include "base/time.h"
 
-namespace listcast::monitor {
+namespace listcast::admin {
 
 // Runs `task` on its own thread, first after `initial_delay` and then every `interval`, also
 // after it has thrown.
@@ -39,4 +39,4 @@ class PeriodicTask {
   std::jthread thread_;
 };
 
-}  // namespace listcast::monitor
+}  // namespace listcast::admin

@@ -1,0 +1,1 @@
+listcast_add_unit_test(fleet listcast_fleet)

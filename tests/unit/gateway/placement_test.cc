@@ -1,0 +1,134 @@
+#include "gateway/placement.h"
+
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "gateway/health_monitor.h"
+#include "tests/unit/gateway/gateway_fixture.h"
+
+namespace listcast::gateway {
+namespace {
+
+// Twenty sites of 200 gateways, four per machine.
+GatewayConfig create_fleet(size_t name_size) {
+  cluster::ClusterConfig config;
+  for (uint16_t site = 0; site < 20; ++site) {
+    const std::string site_name = std::to_string(site) + std::string(name_size, 's');
+    config.sites.push_back({site_name, site < 5 ? "near" : "far"});
+    config.relays.push_back({.id = RelayId(site + 1), .site = site_name});
+    for (int index = 0; index < 200; ++index) {
+      const std::string name = std::to_string(config.gateways.size()) + std::string(name_size, 'g');
+      config.gateways.push_back({.name = name,
+                                 .site = site_name,
+                                 .url = "https://" + name + ".example.com",
+                                 .machine = site_name + std::to_string(index / 4)});
+    }
+  }
+  return {std::make_shared<topology::Topology>(config), {}, config.gateways[7]};
+}
+
+TEST(GatewayListTest, HasUnder4KilobytesWithThePreferredGatewayFirstAndOtherSites) {
+  for (const size_t name_size : {8, 58}) {
+    const GatewayConfig config = create_fleet(name_size);
+    const auto gateways = list_gateways(config, "call");
+    EXPECT_LT(describe_gateways(gateways).dump().size(), 3500);
+    EXPECT_EQ(gateways[0], &find_preferred_gateway(config, "call"));
+    EXPECT_EQ(gateways[1]->site, config.node.site);
+    EXPECT_NE(gateways[1]->machine, gateways[0]->machine);
+    EXPECT_EQ(std::ranges::count(gateways, config.node.name, &cluster::GatewayNode::name), 1);
+    std::set<std::string> sites;
+    for (const cluster::GatewayNode* node : gateways) sites.insert(node->site);
+    EXPECT_GE(sites.size(), 5);
+  }
+}
+
+TEST(GatewayListTest, OneFailureActivatesTheStandbysOfOneMachine) {
+  EXPECT_EQ(count_standby_peers(create_fleet(1)), 49);
+}
+
+class GatewayPlacementTest : public GatewayFixture {
+ protected:
+  size_t count_members(size_t index) {
+    return gateways_[index].get_core().get_status().member_count;
+  }
+
+  // Drops the datagrams between the relays and the gateways up to `last_index`.
+  void cut_relay_links(uint32_t last_index) {
+    network_.filter = [=, this, route_datagram = network_.filter](const auto& datagram) {
+      const auto [lower, higher] = std::minmax(datagram.source, datagram.destination);
+      const bool is_cut =
+          higher.get_ipv4() >= kFirstGatewayHost &&
+          higher.get_ipv4() <= kFirstGatewayHost + last_index &&
+          std::ranges::any_of(cluster_.config.relays, [&, &address = lower](const auto& relay) {
+            return relay.client_address.advertised == address;
+          });
+      return !is_cut && route_datagram(datagram);
+    };
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, GatewayPlacementTest, ::testing::Values(1));
+
+TEST_P(GatewayPlacementTest, BrowsersOfACallGatherOnOneGatewayAndCallsSpread) {
+  accepts_redirect_ = true;
+  for (size_t index = 0; index < 16; ++index) add_browser(index % 2, std::to_string(index / 2));
+  run_for(2s);
+  for (size_t index = 0; index < 16; index += 2) {
+    EXPECT_NE(browsers_[index].member_id, 0);
+    EXPECT_EQ(browsers_[index].gateway_url, browsers_[index + 1].gateway_url);
+  }
+  EXPECT_GT(std::min(count_members(0), count_members(1)), 0);
+}
+
+TEST_P(GatewayPlacementTest, BrowsersLeaveAGatewayWithoutRelaysWithinOneSecond) {
+  const std::vector browsers{&add_browser(0), &add_browser(0), &add_browser(1)};
+  run_for(4s);
+  cut_relay_links(0);
+  run_for(1s);
+  EXPECT_EQ(count_members(1), 3);
+  run_for(1s);
+  expect_complete_media(browsers);
+}
+
+TEST_P(GatewayPlacementTest, BrowsersStayIfNoGatewayHasARelay) {
+  add_browser(0);
+  add_browser(1);
+  run_for(4s);
+  cut_relay_links(1);
+  run_for(1500ms);
+  for (auto& gateway : gateways_) EXPECT_EQ(gateway.get_core().get_status().resumption_count, 0);
+}
+
+class UnusedHost final : public Host {
+  WallTime get_wall_time() const override { return {}; }
+  std::unique_ptr<ClusterPort> open_cluster_port(bool, ClusterPort::Handler) override { return {}; }
+  DatagramSink& get_browser_sink(bool) override { throw std::logic_error("unused"); }
+  std::unique_ptr<JobQueue> create_job_queue() override { return {}; }
+};
+
+TEST(HealthMonitorTest, RepeatedStallsAreBadAndOneIsNot) {
+  UnusedHost host;
+  SeededRandom random(1);
+  HealthMonitor monitor(host, random);
+  TimePoint now{1h};
+  const auto run_tick = [&](Duration interval, Duration read_delay = {}) {
+    monitor.note_read_delay(read_delay);
+    monitor.handle_tick(now += interval, {}, /*has_browsers=*/false);
+    return monitor.get_health() == Health::kBad;
+  };
+  const auto run_normally = [&] {
+    for (int tick = 0; tick < 6; ++tick) run_tick(100ms);
+    return run_tick(100ms);
+  };
+  EXPECT_FALSE(run_normally());
+  EXPECT_FALSE(run_tick(2s));
+  EXPECT_FALSE(run_tick(100ms, 2s));
+  EXPECT_FALSE(run_normally());
+  EXPECT_FALSE(run_tick(300ms));
+  EXPECT_FALSE(run_tick(300ms));
+  EXPECT_TRUE(run_tick(300ms));
+  EXPECT_FALSE(run_normally());
+}
+
+}  // namespace
+}  // namespace listcast::gateway
