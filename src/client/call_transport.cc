@@ -239,7 +239,7 @@ void CallTransport::handle_feedback(TimePoint now, link::Session& session,
   attachments_.compare_silent_paths(now, session, sample.outbound_send_time);
   if (!is_relay_session(session)) return;
   attachments_.handle_answer(now, session, sample);
-  if (sample.is_peer_backlogged) rate_controller_.handle_relay_backlog(now);
+  rate_controller_.handle_feedback(now, session, sample);
 }
 
 void CallTransport::handle_acknowledgements(TimePoint now, link::Session& session,

@@ -191,6 +191,12 @@ void CapacityBound::forget_saturation(TimePoint time) {
   forget_policer();
 }
 
+void CapacityBound::assume_rate(double bits_per_second) {
+  for (double* rate :
+       {&bits_per_second_, &lossless_bits_per_second_, &min_policer_bits_per_second_})
+    *rate = std::max(*rate, bits_per_second);
+}
+
 void CapacityBound::forget_policer() {
   policed_rate_.reset();
   estimate_.reset();

@@ -42,6 +42,8 @@ class CapacityBound {
 
   // Forgets the estimate too.
   void forget_policer();
+  // For a link whose capacity is known without samples. Later ones can refute it.
+  void assume_rate(double bits_per_second);
   void assume_policer(double bits_per_second) { policed_rate_ = bits_per_second; }
 
   // In bits per second, with IP and UDP headers.

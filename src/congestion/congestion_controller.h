@@ -102,6 +102,7 @@ class CongestionController {
     bound_ = bound;
     former_link_ = former_link;
   }
+  void assume_bound(double bits_per_second) { bound_.assume_rate(bits_per_second); }
   Samples get_history() const { return history_; }
   double get_carried_rate() const { return carried_bits_per_second_; }
   double get_random_loss_ratio() const { return loss_classifier_.get_random_loss_ratio(); }

@@ -11,6 +11,14 @@ ArrivalTracker::ArrivalTracker(size_t max_gap_count, bool records_times, bool co
       arrival_times_(records_times ? std::make_unique<ArrivalTimes>() : nullptr),
       collects_results_(collects_results) {}
 
+void ArrivalTracker::record_times(TimePoint end_time) {
+  if (!arrival_times_) {
+    arrival_times_ = std::make_unique<ArrivalTimes>();
+    first_timed_counter_ = counters_.get_end();
+  }
+  recording_end_time_ = end_time;
+}
+
 bool ArrivalTracker::add_arrival(TimePoint now, const Arrival& arrival) {
   if (arrival.counter >= counters_.get_end()) {
     if (tail_deadline_ != kNever && arrival.counter == counters_.get_end()) {
@@ -112,7 +120,9 @@ bool ArrivalTracker::build_acknowledgement(TimePoint now, bool is_lossy,
     }
     acknowledgement.lost_ranges.push_back({std::max(gap->begin, acknowledgement.begin), gap->end});
   }
-  if (arrival_times_) add_arrival_ages(now, first_timed, acknowledgement);
+  if (now >= recording_end_time_) arrival_times_.reset();
+  if (arrival_times_)
+    add_arrival_ages(now, std::max(first_timed, first_timed_counter_), acknowledgement);
   return is_new_loss;
 }
 

@@ -31,6 +31,10 @@ class ArrivalTracker {
   // Returns false, and does nothing, if the authentic datagram is a duplicate or too old.
   bool add_arrival(TimePoint now, const Arrival& arrival);
 
+  // Acknowledgements have the times of the arrivals from now on, until `end_time`.
+  void record_times(TimePoint end_time);
+  void set_collects_results(bool collects_results) { collects_results_ = collects_results; }
+
   // The peer needs no result for counters below `counter`.
   void set_first_unresolved(uint64_t counter) { first_unresolved_ = counter; }
 
@@ -81,6 +85,9 @@ class ArrivalTracker {
   TimePoint repetition_time_ = kNever;
   TimePoint tail_deadline_ = kNever;
   std::unique_ptr<ArrivalTimes> arrival_times_;
+  // `arrival_times_` has those from this counter on, and is freed at this time.
+  uint64_t first_timed_counter_ = 0;
+  TimePoint recording_end_time_ = kNever;
   bool collects_results_;
   std::vector<PacketResult> results_;
   PacketResult loss_result_;

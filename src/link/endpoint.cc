@@ -252,7 +252,7 @@ void Endpoint::accept_handshake(TimePoint now, const SocketAddress& source, Byte
 
   const uint32_t id = responder ? generate_session_id(get_slot(request->session_id)) : 0;
   const bool is_shared =
-      responder && responder->get_peer_parameters().is_shared && options_.accepts_shared_sessions;
+      responder && responder->get_peer_parameters().is_shared && accepts_shared_sessions_;
   Bytes response;
   const auto result = responder ? responder->write_response(options_.channel, id, random_, response,
                                                             get_handshake_parameters(0, is_shared))

@@ -118,8 +118,6 @@ struct EndpointOptions {
   // It refuses a handshake that is meant for another id, such as that of its address's former
   // owner.
   uint16_t responder_id = 0;
-  // As a responder, it grants a request for Session::is_shared.
-  bool accepts_shared_sessions = false;
 };
 
 // Dropped datagrams and other events, cumulative.
@@ -170,6 +168,8 @@ class Endpoint {
   void abandon_failed_sessions(TimePoint now, uint64_t tag);
   // close() hands its sessions to `repeater`, which outlives the endpoint.
   void set_close_repeater(CloseRepeater& repeater) { close_repeater_ = &repeater; }
+  // Whether later handshakes grant a request for Session::is_shared.
+  void set_accepts_shared_sessions(bool accepts) { accepts_shared_sessions_ = accepts; }
   // Sessions report the drops in `log`, which outlives the endpoint, to their peers.
   void set_send_drop_log(SendDropLog& log) { send_drop_log_ = &log; }
 
@@ -288,6 +288,7 @@ class Endpoint {
   // Whether the batch that is being handled continues after the current datagram.
   bool has_next_datagram_ = false;
   bool is_record_late_ = false;
+  bool accepts_shared_sessions_ = false;
   TimePoint backlog_end_ = TimePoint::min();
   TimePoint bulk_repair_suspension_end_ = TimePoint::min();
   EndpointStatistics statistics_;

@@ -87,6 +87,8 @@ enum class FrameType : uint8_t {
   kFeedback,
   kAcknowledgement,
   kControl,
+  // Has no body. See Session::set_reports_packet_results.
+  kArrivalTimeRequest,
   // The record's Reliability is added to these two.
   kWholeRecord = 8,
   kRecordFragment = 12,

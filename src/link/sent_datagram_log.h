@@ -10,6 +10,8 @@ namespace listcast::link {
 // Turns acknowledgements into the PacketResults of one epoch's datagrams.
 class SentDatagramLog {
  public:
+  explicit SentDatagramLog(uint64_t first_counter = 0) : first_counter_(first_counter) {}
+
   // Called for every counter, in order.
   void add_datagram(TimePoint now, size_t wire_size, bool is_padding);
 
@@ -21,7 +23,7 @@ class SentDatagramLog {
 
  private:
   RingBuffer<PacketResult> datagrams_;
-  uint64_t first_counter_ = 0;
+  uint64_t first_counter_;
   // Of the last datagram with a reported arrival time, with the offset between the clocks.
   Duration delay_{};
 };

@@ -19,6 +19,13 @@ void Session::send_feedback(TimePoint now) {
   advance_timer(now);
 }
 
+void Session::set_reports_packet_results(bool reports_results) {
+  if (!is_shared_ || reports_results == (epoch_->send.log != nullptr)) return;
+  epoch_->send.log =
+      reports_results ? std::make_unique<SentDatagramLog>(epoch_->send.next_counter) : nullptr;
+  epoch_->arrivals.set_collects_results(reports_results);
+}
+
 void Session::set_idle_interval(TimePoint now, Duration interval) {
   if (interval == liveness_.get_idle_interval()) return;
   liveness_.set_idle_interval(interval);

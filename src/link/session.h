@@ -107,6 +107,10 @@ class Session {
   // that off.
   void set_keepalive_interval(TimePoint now, Duration interval);
 
+  // Turns EndpointOptions::reports_packet_results on or off for a shared session, in which it is
+  // off after each handshake. The peer then neither records nor sends arrival times.
+  void set_reports_packet_results(bool reports_results);
+
   // Keeps the session at the base MTU. Probes of many sessions at once can fill a slow uplink.
   void disable_mtu_discovery() { discovers_mtu_ = false; }
 

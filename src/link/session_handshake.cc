@@ -83,18 +83,18 @@ void Session::begin_epoch(const HandshakeResult& result) {
   const EndpointOptions& options = endpoint_->options_;
   take_log_records(endpoint_->arrival_time_);
   is_shared_ = permits_sharing_ && result.peer_parameters.is_shared;
+  const bool reports_results = options.reports_packet_results && !is_shared_;
   // One gap per datagram of a full queue.
   const size_t max_gap_count = options.max_queue_size / PathMtu::kBaseMtu;
-  epoch_ = std::make_unique<Epoch>(
-      Epoch{.send = {.header = header,
-                     .log = options.reports_packet_results ? std::make_unique<SentDatagramLog>()
-                                                           : nullptr,
-                     .cipher = DatagramCipher(result.send_key)},
-            .arrivals = {max_gap_count, result.peer_parameters.requests_arrival_times,
-                         options.reports_packet_results},
-            .reassembler = {options.max_record_size, options.max_queue_size, max_gap_count},
-            .receive_cipher = DatagramCipher(result.receive_key),
-            .newest_arrival_time = endpoint_->arrival_time_});
+  epoch_ = std::make_unique<Epoch>(Epoch{
+      .send = {.header = header,
+               .log = reports_results ? std::make_unique<SentDatagramLog>() : nullptr,
+               .cipher = DatagramCipher(result.send_key)},
+      .arrivals = {max_gap_count, result.peer_parameters.requests_arrival_times && !is_shared_,
+                   reports_results},
+      .reassembler = {options.max_record_size, options.max_queue_size, max_gap_count},
+      .receive_cipher = DatagramCipher(result.receive_key),
+      .newest_arrival_time = endpoint_->arrival_time_});
   if (const SendDropLog* log = endpoint_->send_drop_log_) {
     epoch_->initial_unidentified_batch_count = log->get_unidentified_batch_count();
   }

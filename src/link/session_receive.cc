@@ -108,6 +108,8 @@ void Session::handle_frames(TimePoint now, InboundDatagram& datagram, ByteView f
       is_valid = handle_acknowledgement(now, datagram, body);
     } else if (has_type(FrameType::kControl) && body.size() >= sizeof(ControlFrame)) {
       handle_control(now, ByteReader(body).read<ControlFrame>());
+    } else if (has_type(FrameType::kArrivalTimeRequest) && is_shared_) {
+      epoch_->arrivals.record_times(now + kMaxResultAge);
     }
     if (!is_valid) ++endpoint_->statistics_.malformed_count;
   }

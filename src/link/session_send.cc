@@ -242,6 +242,7 @@ void Session::add_feedback(TimePoint now, Packetizer& packetizer) {
   writer = ByteWriter(buffer);
   write_acknowledgement(acknowledgement, writer);
   packetizer.add_frame(FrameType::kAcknowledgement, writer.get_written());
+  if (is_shared_ && send.log) packetizer.add_frame(FrameType::kArrivalTimeRequest, {});
 }
 
 // Redundancy hides random loss, and would add to the loss of a full queue or an overloaded node.

@@ -1,11 +1,8 @@
 #include "relay/attachments.h"
 
-#include <sodium.h>
-
 #include <map>
 #include <utility>
 
-#include "auth/ticket.h"
 #include "cluster/key_roles.h"
 #include "relay/media_transport.h"
 #include "telemetry/gateway_credential.h"
@@ -13,9 +10,6 @@
 namespace listcast::relay {
 namespace {
 
-// Tickets last 24 hours and are renewed every 1 to 2. One with this much time left was issued while
-// the holder of an expired ticket was long overdue, so the directory was not down (P8).
-constexpr Duration kFreshTicketLifetime = 12h;
 // A client has moved within a handshake and a few round trips.
 constexpr Duration kMoveDuration = 5s;
 // Pauses in media that are shorter than the loss window do not interrupt a link's measurement.
@@ -41,7 +35,9 @@ Attachments::Attachments(RelayId self, const RelayConfig& config,
       endpoint_({.max_queue_size = 1024 * 1024,
                  .max_paced_queue_size = 4 * 1024 * 1024,
                  .responder_id = to_integer(self)},
-                *this, sink, random) {}
+                *this, sink, random) {
+  endpoint_.set_accepts_shared_sessions(true);
+}
 
 void Attachments::apply_config(const RelayConfig& config) {
   ticket_keys_ = config.keys.ticket;
@@ -54,67 +50,57 @@ std::optional<Key> Attachments::find_handshake_key(TimePoint /*now*/, ByteView c
   return ticket->secret;
 }
 
-void Attachments::handle_established(TimePoint now, link::Session& session) {
-  const auto ticket = auth::open_ticket(ticket_keys_, session.get_credential());
-  // A reload may remove the key during the handshake. In a wrong slot, no packet would find it.
-  if (!ticket || session.get_slot() != topology::get_call_slot(ticket->claims.call)) {
-    endpoint_.close(now, session);
-    return;
-  }
-  const auto [call, member, expiry] = ticket->claims;
-  if (const Downlink* previous = find_downlink(call, member)) {
-    close_attachment(now, *previous->session);
-  }
-  session.set_tag(attachments_.size());
-  attachments_.push_back({telemetry::Hop::for_client(call, member), &session});
-  std::unique_ptr<CallDownlinks>& downlinks = calls_[call];
-  if (!downlinks) downlinks = std::make_unique<CallDownlinks>();
-  downlinks->add_downlink(member, session);
-  set_ticket_expiry(attachments_.back(), expiry);
-  set_move_target(now, attachments_.back(), media_handler_.find_move_target(now, call));
-}
-
 void Attachments::handle_record(TimePoint now, link::Session& session, uint8_t type,
                                 ByteView record) {
   Attachment& attachment = attachments_[session.get_tag()];
   if (type == wire::kGatewayCredentialRecord) return handle_gateway_credential(attachment, record);
   // Each handler returns false if `record` is malformed.
-  if ((type == wire::kUplinkMediaRecord && handle_uplink_media(now, attachment, record)) ||
+  const uint8_t media_type =
+      attachment.sharing ? wire::kSharedMediaRecord : wire::kUplinkMediaRecord;
+  if ((type == media_type && handle_uplink_media(now, attachment, type, record)) ||
+      (type == wire::kMemberListRecord && handle_member_list(now, session, record)) ||
       (type == wire::kDownlinkControlRecord && handle_downlink_control(now, attachment, record)) ||
       (type == wire::kDeniedSendersRecord && handle_denied_senders(attachment, record)) ||
       (type == wire::kAssignmentRecord && handle_assignment(now, attachment, record)) ||
-      (type == wire::kLossReportRecord &&
-       telemetry_.receive_loss_report(now, attachment.hop, record)) ||
+      (type == wire::kLossReportRecord && handle_loss_report(now, attachment, record)) ||
       (type == wire::kTicketRenewalRecord && handle_ticket_renewal(attachment, record))) {
     return;
   }
   telemetry_.count_dropped(telemetry::DropReason::kMalformed);
 }
 
-bool Attachments::handle_uplink_media(TimePoint now, Attachment& attachment, ByteView record) {
-  auto media = wire::parse_media_record(wire::kUplinkMediaRecord, record);
+bool Attachments::handle_uplink_media(TimePoint now, Attachment& attachment, uint8_t type,
+                                      ByteView record) {
+  auto media = wire::parse_media_record(type, record);
   if (!media) return false;
   wire::MediaHeader& header = media->header;
   header.call = attachment.hop.call;
-  header.sender = attachment.hop.member;
-  if (!attachment.policer.admit_record(now, *media)) {
+  if (!attachment.sharing) header.sender = attachment.hop.member;
+  // The record can overtake the list that adds its sender, or follow the one that removes it.
+  Member* sender = attachment.find_member(header.sender);
+  if (sender == nullptr) {
+    telemetry_.count_dropped(telemetry::DropReason::kNoAttachment);
+    return true;
+  }
+  if (!sender->policer.admit_record(now, *media)) {
     telemetry_.count_dropped(telemetry::DropReason::kRateLimited);
     media->payload = {};
     if (header.is_probe || header.media_class == wire::MediaClass::kControl ||
-        !attachment.policer.admit_record(now, *media)) {
+        !sender->policer.admit_record(now, *media)) {
       return true;
     }
   }
-  media_handler_.handle_media(now, endpoint_.get_arrival_time(), attachment.hop, *media);
+  media_handler_.handle_media(now, endpoint_.get_arrival_time(),
+                              telemetry::Hop::for_client(header.call, header.sender), *media);
   return true;
 }
 
 bool Attachments::handle_denied_senders(const Attachment& attachment, ByteView record) {
   const auto denied = wire::parse_denied_senders(record);
   if (!denied) return false;
-  auto& senders = find_downlink(attachment.hop.call, attachment.hop.member)->denied_senders;
-  senders = denied->members.empty() ? nullptr : std::make_unique<std::map<MemberId, TimePoint>>();
-  for (const MemberId member : denied->members) senders->try_emplace(member);
+  for (const Member& member : attachment.members)
+    find_downlink(attachment.hop.call, member.id)->set_denied_senders(denied->members);
+  if (attachment.sharing) attachment.sharing->denied_senders = denied->members;
   return true;
 }
 
@@ -127,51 +113,37 @@ bool Attachments::handle_assignment(TimePoint now, Attachment& attachment, ByteV
   return true;
 }
 
-bool Attachments::handle_ticket_renewal(Attachment& attachment, ByteView record) {
-  const auto renewal = wire::parse_ticket_renewal(record);
-  if (!renewal) return false;
-  const auto ticket = auth::open_ticket(ticket_keys_, renewal->credential);
-  if (ticket && sodium_memcmp(ticket->secret.data(), renewal->secret.data(), sizeof(Key)) == 0 &&
-      telemetry::Hop::for_client(ticket->claims.call, ticket->claims.member) == attachment.hop) {
-    set_ticket_expiry(attachment, ticket->claims.expiry);
-  } else {
-    telemetry_.count_dropped(telemetry::DropReason::kUnauthenticated);
-  }
-  return true;
+bool Attachments::handle_loss_report(TimePoint now, Attachment& attachment, ByteView record) {
+  ByteReader reader(record);
+  const MemberId member = attachment.sharing ? reader.read<MemberId>() : attachment.hop.member;
+  return reader.is_valid() && (attachment.find_member(member) == nullptr ||
+                               telemetry_.receive_loss_report(
+                                   now, telemetry::Hop::for_client(attachment.hop.call, member),
+                                   reader.read_remainder()));
 }
 
 void Attachments::handle_gateway_credential(const Attachment& attachment, ByteView record) {
-  if (auto name = telemetry::open_gateway_credential(gateway_keys_, record)) {
-    telemetry_.set_gateway(attachment.hop, std::move(*name));
-  } else {
-    telemetry_.count_dropped(telemetry::DropReason::kUnauthenticated);
-  }
-}
-
-void Attachments::set_ticket_expiry(Attachment& attachment, WallTime expiry) {
-  attachment.ticket_expiry = std::max(attachment.ticket_expiry, expiry);
-  latest_ticket_expiry_ = std::max(latest_ticket_expiry_, expiry);
-}
-
-// Without a fresh ticket as evidence, the directory may be down, and running calls must continue.
-void Attachments::close_expired_attachments(TimePoint now) {
-  const WallTime wall_time = read_wall_clock_();
-  if (latest_ticket_expiry_ < wall_time + kFreshTicketLifetime) return;
-  for (size_t index = attachments_.size(); index-- > 0;) {
-    const Attachment& attachment = attachments_[index];
-    if (attachment.ticket_expiry < wall_time) close_attachment(now, *attachment.session);
-  }
+  const std::optional<std::string> name = telemetry::open_gateway_credential(gateway_keys_, record);
+  if (!name) return telemetry_.count_dropped(telemetry::DropReason::kUnauthenticated);
+  for (const Member& member : attachment.members)
+    telemetry_.set_gateway(telemetry::Hop::for_client(attachment.hop.call, member.id), *name);
+  if (attachment.sharing) attachment.sharing->gateway_name = *name;
 }
 
 bool Attachments::handle_downlink_control(TimePoint now, Attachment& attachment, ByteView record) {
   const auto control = wire::parse_downlink_control(record);
   if (!control) return false;
   attachment.session->set_pacing_rate(now, control->pacing_rate_kbps * 1000.0);
-  auto& limit = find_downlink(attachment.hop.call, attachment.hop.member)->queue_delay_limit;
-  if (!limit) limit = std::make_unique<QueueDelayLimit>();
+  const CallId call = attachment.hop.call;
+  auto& limit = attachment.sharing ? attachment.sharing->queue_delay_limit
+                                   : find_downlink(call, attachment.hop.member)->queue_delay_limit;
+  if (!limit) limit = std::make_shared<QueueDelayLimit>();
   limit->set_pacing_rate(control->pacing_rate_kbps * 1000.0);
+  for (const Member& member : attachment.members)
+    find_downlink(call, member.id)->queue_delay_limit = limit;
   const size_t probe_size = size_t{control->probe_rate_kbps} * control->probe_duration_ms / 8;
-  if (control->probe_rate_kbps > 0 && attachment.policer.admit_padding(now, probe_size)) {
+  if (control->probe_rate_kbps > 0 && !attachment.members.empty() &&
+      attachment.members.front().policer.admit_padding(now, probe_size)) {
     attachment.session->start_capacity_probe(now, control->probe_rate_kbps * 1000.0,
                                              control->probe_duration_ms * 1ms);
   }
@@ -180,7 +152,7 @@ bool Attachments::handle_downlink_control(TimePoint now, Attachment& attachment,
 
 // Samples show no outage of a spare session, so its gaps would count as loss when they open.
 void Attachments::discard_unsampled_outage(TimePoint now, const Attachment& attachment) {
-  if (attachment.may_be_active ||
+  if (attachment.may_be_active || attachment.members.empty() ||
       attachment.failure_time > now - telemetry::LinkOutageDetector::kMaxBlackoutDuration)
     return;
   const link::Session& session = *attachment.session;
@@ -216,31 +188,16 @@ void Attachments::handle_peer_migration(TimePoint now, link::Session& session) {
   send_status(now, attachments_[session.get_tag()]);
 }
 
-void Attachments::remove_attachment(TimePoint now, const link::Session& session) {
-  Attachment& attachment = attachments_[session.get_tag()];
-  telemetry_.remove_link(attachment.hop);
-  const auto call = calls_.find(attachment.hop.call);
-  call->second->remove_downlink(now, attachment.hop.member);
-  if (call->second->is_empty()) calls_.erase(call);
-  attachments_.back().session->set_tag(session.get_tag());
-  attachment = attachments_.back();
-  attachments_.pop_back();
-}
-
-void Attachments::close_attachment(TimePoint now, link::Session& session) {
-  remove_attachment(now, session);
-  endpoint_.close(now, session);
-}
-
 void Attachments::transfer_slots(TimePoint now, const std::bitset<256>& slots,
                                  Attachments& target) {
   endpoint_.transfer_sessions(now, slots, target.endpoint_);
-  for (const Attachment& attachment : std::exchange(attachments_, {})) {
+  for (Attachment& attachment : std::exchange(attachments_, {})) {
     Attachments& owner = slots[attachment.session->get_slot()] ? target : *this;
     attachment.session->set_tag(owner.attachments_.size());
-    owner.attachments_.push_back(attachment);
-    if (&owner == this) continue;
-    target.calls_.insert(calls_.extract(attachment.hop.call));
+    member_count_ -= attachment.members.size();
+    owner.member_count_ += attachment.members.size();
+    if (&owner != this) target.calls_.insert(calls_.extract(attachment.hop.call));
+    owner.attachments_.push_back(std::move(attachment));
   }
   target.latest_ticket_expiry_ = std::max(target.latest_ticket_expiry_, latest_ticket_expiry_);
 }
@@ -301,7 +258,9 @@ void Attachments::send_status(TimePoint now, Attachment& attachment) const {
   link::Session& session = *attachment.session;
   const Bytes record = wire::encode_attachment_status(
       {status_.is_draining, status_.is_isolated, session.get_peer_address(), status_.is_starting,
-       load_percent_, attachment.move_to, status_.is_busy, telemetry_.is_enabled()});
+       load_percent_, attachment.move_to, status_.is_busy, telemetry_.is_enabled(),
+       attachment.sharing ? attachment.sharing->displaced_members
+                          : std::vector<wire::DisplacedMember>()});
   session.send_record(now, wire::kAttachmentStatusRecord, {}, Payload(record),
                       {.reliability = link::Reliability::kLatestValue});
   attachment.sent_status = status_;
@@ -312,11 +271,13 @@ void Attachments::send_status(TimePoint now, Attachment& attachment) const {
 std::vector<LoadLedger::CallWork> Attachments::list_calls(TimePoint now) const {
   std::map<CallId, LoadLedger::CallWork> calls;
   for (const Attachment& attachment : attachments_) {
-    if (!attachment.may_be_active || attachment.move_to != kNoRelay ||
+    if (!attachment.may_be_active || attachment.move_to != kNoRelay || attachment.members.empty() ||
         !attachment.session->carries_media(now))
       continue;
     LoadLedger::CallWork& call = calls[attachment.hop.call];
-    const double work = std::max(attachment.policer.get_copy_rate(), attachment.delivery_rate);
+    double work = 0;
+    for (const Member& member : attachment.members)
+      work += std::max(member.policer.get_copy_rate(), member.delivery_rate);
     call.call = attachment.hop.call;
     call.work += work;
     if (call.backup == kNoRelay) {
@@ -341,11 +302,11 @@ std::vector<LoadLedger::CallWork> Attachments::list_calls(TimePoint now) const {
 void Attachments::sample_links(TimePoint now) {
   close_expired_attachments(now);
   for (Attachment& attachment : attachments_) {
-    attachment.policer.decay_weights();
+    for (Member& member : attachment.members) member.policer.decay_weights();
     if (now >= attachment.move_end) set_move_target(now, attachment, kNoRelay);
     link::Session& session = *attachment.session;
     // An idle session is sampled once per keepalive, and any other in every round.
-    if (attachment.is_idle && !attachment.may_be_active) continue;
+    if ((attachment.is_idle && !attachment.may_be_active) || attachment.members.empty()) continue;
     // A session that failed while it was active stays sampled, so that its outage is timed.
     attachment.may_be_active =
         attachment.may_be_active && (session.is_active(now) || !session.is_responsive());
@@ -356,10 +317,12 @@ void Attachments::sample_links(TimePoint now) {
       session.send_feedback(now);
     }
     attachment.is_idle = attachment.activity_time < now - kMeasurementTimeout;
-    const uint32_t copy_count =
-        std::exchange(find_downlink(attachment.hop.call, attachment.hop.member)->copy_count, 0);
-    attachment.delivery_rate +=
-        (copy_count / to_seconds(telemetry::kSampleInterval) - attachment.delivery_rate) / 4;
+    for (Member& member : attachment.members) {
+      const uint32_t copy_count =
+          std::exchange(find_downlink(attachment.hop.call, member.id)->copy_count, 0);
+      member.delivery_rate +=
+          (copy_count / to_seconds(telemetry::kSampleInterval) - member.delivery_rate) / 4;
+    }
     telemetry_.sample_link(now, attachment.hop, session.get_statistics(),
                            session.is_responsive() || !attachment.may_be_active,
                            session.get_peer_address(), attachment.is_idle,

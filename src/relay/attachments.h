@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "auth/ticket.h"
 #include "link/endpoint.h"
 #include "relay/call_downlinks.h"
 #include "relay/load_ledger.h"
@@ -23,8 +24,9 @@ struct RelayStatus {
   friend bool operator==(const RelayStatus&, const RelayStatus&) = default;
 };
 
-// The sessions of a core's clients, one per (call, member). It is the only state that a relay
-// has about clients, and it says nothing about who else is in a call.
+// The sessions of a core's clients. Each (call, member) is attached to one, and a gateway's shared
+// session has several members of one call. It is the only state that a relay has about clients, and
+// it says nothing about who else is in a call.
 class Attachments final : private link::EndpointHandler {
  public:
   Attachments(RelayId self, const RelayConfig& config, std::function<WallTime()> read_wall_clock,
@@ -59,20 +61,51 @@ class Attachments final : private link::EndpointHandler {
     return downlinks != nullptr ? downlinks->find_downlink(member) : nullptr;
   }
   void visit_sessions(const auto& visit) const {
-    for (const Attachment& attachment : attachments_) visit(attachment.hop, *attachment.session);
+    for (const Attachment& attachment : attachments_) {
+      for (const Member& member : attachment.members)
+        visit(telemetry::Hop::for_client(attachment.hop.call, member.id), *attachment.session);
+    }
   }
   std::vector<telemetry::AttachmentState> list_members(TimePoint now, CallId call) const;
-  size_t get_count() const { return attachments_.size(); }
+  // Counts members, not sessions.
+  size_t get_count() const { return member_count_; }
   link::Endpoint& get_endpoint() { return endpoint_; }
 
  private:
-  struct Attachment {
-    telemetry::Hop hop;
-    link::Session* session = nullptr;
+  struct Member {
+    MemberId id{};
+    // See wire::ListedMember. 0 unless the session is shared.
+    uint32_t epoch = 0;
     UplinkPolicer policer;
     WallTime ticket_expiry;
     // Smoothed, in copies per second.
     double delivery_rate = 0;
+  };
+
+  // What a shared session has been told for all its members, also for later ones.
+  struct Sharing {
+    std::string gateway_name;
+    std::vector<MemberId> denied_senders;
+    std::shared_ptr<QueueDelayLimit> queue_delay_limit;
+    // Of its latest member list.
+    std::vector<wire::DisplacedMember> displaced_members;
+  };
+
+  struct Attachment {
+    Member* find_member(MemberId id) {
+      const auto member = std::ranges::find(members, id, &Member::id);
+      return member != members.end() ? &*member : nullptr;
+    }
+
+    // Telemetry measures the session as the link of its first member.
+    telemetry::Hop hop;
+    link::Session* session = nullptr;
+    // Oldest first. Exactly one unless the session is shared.
+    absl::InlinedVector<Member, 1> members;
+    // Null unless the session is shared.
+    std::unique_ptr<Sharing> sharing;
+    // Valid while `members` is empty.
+    TimePoint empty_time;
     // The status withdraws `move_to` at this time, so that a later failover can return here.
     TimePoint move_end = kNever;
     RelayId move_to = kNoRelay;
@@ -104,18 +137,32 @@ class Attachments final : private link::EndpointHandler {
   void handle_feedback(TimePoint now, link::Session& session,
                        const link::FeedbackSample& sample) override;
 
-  bool handle_uplink_media(TimePoint now, Attachment& attachment, ByteView record);
+  Attachment& get_attachment(const link::Session& session) {
+    return attachments_[session.get_tag()];
+  }
+  bool handle_uplink_media(TimePoint now, Attachment& attachment, uint8_t type, ByteView record);
   bool handle_downlink_control(TimePoint now, Attachment& attachment, ByteView record);
   bool handle_denied_senders(const Attachment& attachment, ByteView record);
   static bool handle_assignment(TimePoint now, Attachment& attachment, ByteView record);
-  bool handle_ticket_renewal(Attachment& attachment, ByteView record);
+  bool handle_loss_report(TimePoint now, Attachment& attachment, ByteView record);
   void handle_gateway_credential(const Attachment& attachment, ByteView record);
-  void set_ticket_expiry(Attachment& attachment, WallTime expiry);
-  void close_expired_attachments(TimePoint now);
   // Call it when the client is heard again.
   void discard_unsampled_outage(TimePoint now, const Attachment& attachment);
   void set_move_target(TimePoint now, Attachment& attachment, RelayId target) const;
   void send_status(TimePoint now, Attachment& attachment) const;
+
+  // attachments_members.cc. Closing an attachment invalidates references to the others.
+  bool handle_member_list(TimePoint now, link::Session& session, ByteView record);
+  bool handle_ticket_renewal(Attachment& attachment, ByteView record);
+  // Returns the expiry of `proof` if it is a ticket of `member` in `call`.
+  std::optional<WallTime> verify_ticket(CallId call, MemberId member,
+                                        const wire::TicketRenewal& proof) const;
+  void set_ticket_expiry(Member& member, WallTime expiry);
+  // Takes the member from another session that has it, and closes that one unless it is shared.
+  void add_member(TimePoint now, link::Session& session, MemberId id, uint32_t epoch,
+                  WallTime ticket_expiry);
+  void remove_member(TimePoint now, Attachment& attachment, MemberId id);
+  void close_expired_attachments(TimePoint now);
   void close_attachment(TimePoint now, link::Session& session);
   void remove_attachment(TimePoint now, const link::Session& session);
 
@@ -128,6 +175,7 @@ class Attachments final : private link::EndpointHandler {
   // A session's tag is its index here.
   std::vector<Attachment> attachments_;
   absl::flat_hash_map<CallId, std::unique_ptr<CallDownlinks>> calls_;
+  size_t member_count_ = 0;
   RelayStatus status_;
   uint8_t load_percent_ = 0;
   bool is_busy_ = false;

@@ -22,8 +22,10 @@ std::vector<telemetry::AttachmentState> Attachments::list_members(TimePoint now,
   for (const Attachment& attachment : attachments_) {
     if (attachment.hop.call != call) continue;
     const link::Session& session = *attachment.session;
-    members.push_back({attachment.hop.member, session.is_responsive(),
-                       std::max<Duration>(now - session.get_last_receive_time(), 0s)});
+    for (const Member& member : attachment.members) {
+      members.push_back({member.id, session.is_responsive(),
+                         std::max<Duration>(now - session.get_last_receive_time(), 0s)});
+    }
   }
   return members;
 }

@@ -19,10 +19,17 @@ struct Downlink {
   uint32_t copy_count = 0;
   // The other relay that senders last listed for the member.
   RelayId backup = kNoRelay;
+  // See link::Session::is_shared. Such a session reads no log.
+  bool is_shared = false;
   // For each, when its next control record may pass. Null if there is none.
   std::unique_ptr<std::map<MemberId, TimePoint>> denied_senders;
   // Null until the client sets a pacing rate.
-  std::unique_ptr<QueueDelayLimit> queue_delay_limit;
+  std::shared_ptr<QueueDelayLimit> queue_delay_limit;
+
+  void set_denied_senders(const std::vector<MemberId>& senders) {
+    denied_senders = senders.empty() ? nullptr : std::make_unique<std::map<MemberId, TimePoint>>();
+    for (const MemberId sender : senders) denied_senders->try_emplace(sender);
+  }
 
   // Returns how much longer than kRecordLifetime the records of `run` may take. Call it before
   // they are queued.
@@ -60,8 +67,12 @@ class CallDownlinks {
     return nullptr;
   }
   // `member` has no downlink yet.
-  void add_downlink(MemberId member, link::Session& session) {
-    downlinks_.push_back({member, log_.add_reader(session), &session});
+  Downlink& add_downlink(MemberId member, link::Session& session) {
+    return downlinks_.emplace_back(
+        Downlink{.member = member,
+                 .log_reader = session.is_shared() ? 0 : log_.add_reader(session),
+                 .session = &session,
+                 .is_shared = session.is_shared()});
   }
   // `member` has a downlink.
   void remove_downlink(TimePoint now, MemberId member) {

@@ -170,6 +170,7 @@ void RelayCore::send_local_copies(TimePoint now, const PacketRun& run,
   CallDownlinks& call = *attachments_.find_call(header.call);
   link::PacketLog& log = call.get_log();
   link::PacketLog::ReaderSet readers = 0;
+  SharedDownlinks shared_downlinks;
   for (const wire::Receiver& receiver : receivers) {
     Downlink& downlink = *call.find_downlink(receiver.member);
     if (!downlink.admit_records(now, header, run.packets.size())) {
@@ -177,15 +178,20 @@ void RelayCore::send_local_copies(TimePoint now, const PacketRun& run,
       continue;
     }
     if (receiver.primary == self_ && receiver.backup != kNoRelay) downlink.backup = receiver.backup;
+    if (downlink.is_shared) {
+      shared_downlinks.push_back(&downlink);
+      continue;
+    }
     size_t sent_count = run.packets.size();
     if (options.is_media && !is_flood && log.try_schedule(now, downlink.log_reader, deadline)) {
       readers |= downlink.log_reader;
     } else {
-      sent_count = queue_copies(now, run, downlink, options, is_flood);
+      sent_count = queue_copies(now, run, downlink, {}, options, is_flood);
     }
     downlink.copy_count += sent_count;
     telemetry_.count_sent(stream, Hop::for_client(header.call, receiver.member), sent_count);
   }
+  if (!shared_downlinks.empty()) send_shared_copies(now, run, shared_downlinks, options, is_flood);
   if (readers == 0) return;
   for (const Packet& packet : run.packets) {
     log.append_record(now, readers, wire::kDownlinkMediaRecord, packet.downlink_record,
@@ -193,21 +199,55 @@ void RelayCore::send_local_copies(TimePoint now, const PacketRun& run,
   }
 }
 
+// A gateway is the last Xcast hop, so its session gets one copy with the remaining list.
+void RelayCore::send_shared_copies(TimePoint now, const PacketRun& run, SharedDownlinks& downlinks,
+                                   link::SendOptions options, bool is_flood) {
+  // The gateway holds each browser's packets, and a second hold would only add delay.
+  if (!run.is_drop_notice && !scheduler_.is_shedding()) options.deadline = now;
+  for (Downlink* first : downlinks) {
+    if (first == nullptr) continue;
+    wire::ReceiverList receivers;
+    for (Downlink*& downlink : downlinks) {
+      if (downlink == nullptr || downlink->session != first->session) continue;
+      receivers.push_back({downlink->member, self_, downlink->backup});
+      downlink = nullptr;
+    }
+    const size_t sent_count = queue_copies(now, run, *first, receivers, options, is_flood);
+    first->copy_count += sent_count;
+    telemetry_.count_sent(nullptr, Hop::for_client(run.header.call, first->member),
+                          sent_count * receivers.size());
+  }
+}
+
 size_t RelayCore::queue_copies(TimePoint now, const PacketRun& run, const Downlink& downlink,
-                               link::SendOptions options, bool is_flood) const {
+                               const wire::ReceiverList& receivers, link::SendOptions options,
+                               bool is_flood) const {
   link::Session& session = *downlink.session;
   // A client that acknowledges nothing would make the core keep all its records for repair.
   if (is_flood || !session.is_responsive() || (session.is_suspect() && is_overloaded(now)))
     options.reliability = link::Reliability::kUnreliable;
   options.expiry_time += downlink.extend_lifetime(run);
   size_t sent_count = 0;
-  for (const Packet& packet : run.packets) {
-    if (session.send_record(now, wire::kDownlinkMediaRecord, {}, packet.downlink_record, options)) {
+  const auto queue_record = [&](uint8_t type, const Payload& record) {
+    if (session.send_record(now, type, {}, record, options)) {
       ++sent_count;
     } else {
-      send_drop_notice(now, session, wire::kDownlinkMediaRecord,
-                       packet.downlink_record.get_bytes());
+      send_drop_notice(now, session, type, record.get_bytes());
     }
+  };
+  if (!downlink.is_shared) {
+    for (const Packet& packet : run.packets)
+      queue_record(wire::kDownlinkMediaRecord, packet.downlink_record);
+    return sent_count;
+  }
+  wire::MediaHeader header = run.header;
+  header.receivers = receivers;
+  wire::MediaHeaderBuffer buffer;
+  for (const Packet& packet : run.packets) {
+    PacketRun::apply_packet(packet, header);
+    queue_record(wire::kSharedMediaRecord,
+                 Payload(wire::encode_media_header(wire::kSharedMediaRecord, header, buffer),
+                         packet.get_payload()));
   }
   return sent_count;
 }
@@ -292,6 +332,8 @@ void RelayCore::handle_path_suspect(TimePoint now, const Hop& to, link::Session&
     if (to.is_client()) {
       header.call = to.call;
       header.hop_limit = kInitialHopLimit;
+    }
+    if (record.type == wire::kDownlinkMediaRecord) {
       header.receivers.push_back(
           {to.member, self_, attachments_.find_downlink(to.call, to.member)->backup});
     }

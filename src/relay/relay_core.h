@@ -81,6 +81,7 @@ class RelayCore final : private MediaHandler {
  private:
   // What ListSplit asks about the packet that is being forwarded.
   struct Network;
+  using SharedDownlinks = absl::InlinedVector<Downlink*, wire::kMaxReceiverCount>;
   // Malformed, unauthenticated, replayed and of another version.
   using InvalidDatagramCounts = std::array<uint64_t, 4>;
 
@@ -99,7 +100,11 @@ class RelayCore final : private MediaHandler {
                          telemetry::StreamCounters* stream);
   // For a downlink that does not read the call's log now. Returns how many its session took.
   size_t queue_copies(TimePoint now, const PacketRun& run, const Downlink& downlink,
-                      link::SendOptions options, bool is_flood) const;
+                      const wire::ReceiverList& receivers, link::SendOptions options,
+                      bool is_flood) const;
+  // It clears the entries of `downlinks`.
+  void send_shared_copies(TimePoint now, const PacketRun& run, SharedDownlinks& downlinks,
+                          link::SendOptions options, bool is_flood);
   void count_undeliverable(TimePoint now, const PacketRun& run, const ListSplit& split,
                            telemetry::StreamCounters* stream);
   void send_branch(TimePoint now, const PacketRun& run, const Branch& branch,

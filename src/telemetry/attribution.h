@@ -41,6 +41,8 @@ class Attribution {
   void set_gateway(const Hop& client, std::string name) {
     gateway_names_[client] = std::move(name);
   }
+  // Until remove_link of either, `member` has the link of `client`. Only one of them is sampled.
+  void share_link(TimePoint now, const Hop& member, const Hop& client);
   // See LinkMeter::discard_pending_loss.
   void discard_pending_loss(const Hop& client);
   void remove_link(const Hop& hop);
@@ -149,6 +151,7 @@ class Attribution {
 
   void sample_neighbor(TimePoint now, RelayId relay, const LinkSample& sample,
                        RelayCounters& counters);
+  const std::shared_ptr<Client>& get_client(TimePoint now, const Hop& hop);
   void sample_client(TimePoint now, const Hop& hop, const LinkSample& sample,
                      RelayCounters& counters);
   void judge_link_congestion(TimePoint now, RelayId relay, const LinkIncrement& increment,
@@ -184,7 +187,7 @@ class Attribution {
   RelayId relay_;
   Duration gap_delay_;
   std::map<RelayId, Neighbor> neighbors_;
-  absl::flat_hash_map<Hop, std::unique_ptr<Client>> clients_;
+  absl::flat_hash_map<Hop, std::shared_ptr<Client>> clients_;
   absl::flat_hash_map<Hop, std::string> gateway_names_;
   EpisodeLog<VerdictKey, VerdictDetail> verdicts_;
   RecentCalls calls_;

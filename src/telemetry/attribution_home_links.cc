@@ -55,14 +55,25 @@ void Attribution::count_queue_drops(TimePoint now, const Hop& hop, bool is_respo
   if (is_own_loss && drop_count > 0) dropped_calls_.add_call(now, hop.call);
 }
 
-void Attribution::sample_client(TimePoint now, const Hop& hop, const LinkSample& sample,
-                                RelayCounters& counters) {
-  std::unique_ptr<Client>& client = clients_[hop];
+const std::shared_ptr<Attribution::Client>& Attribution::get_client(TimePoint now, const Hop& hop) {
+  std::shared_ptr<Client>& client = clients_[hop];
   if (client == nullptr) {
-    client = std::make_unique<Client>(Client{create_meter(now, hop)});
+    client = std::make_shared<Client>(Client{create_meter(now, hop)});
     // It has worked, or it would not be attached.
     client->outage_detector.add_sample(now, {.is_responsive = true});
   }
+  return client;
+}
+
+void Attribution::share_link(TimePoint now, const Hop& member, const Hop& client) {
+  // The insertion can move the map's entries.
+  std::shared_ptr<Client> link = get_client(now, client);
+  clients_[member] = std::move(link);
+}
+
+void Attribution::sample_client(TimePoint now, const Hop& hop, const LinkSample& sample,
+                                RelayCounters& counters) {
+  Client* client = get_client(now, hop).get();
   client->address = sample.peer_address;
   const bool is_responsive = sample.is_responsive;
   // The meter of an idle session cannot tell the relay's pause from the time between its samples.

@@ -202,6 +202,11 @@ void RelayTelemetry::set_gateway(const Hop& client, std::string gateway_name) {
   attribution_.set_gateway(client, std::move(gateway_name));
 }
 
+void RelayTelemetry::share_link(TimePoint now, const Hop& member, const Hop& client) {
+  const std::lock_guard lock(shared_->mutex);
+  attribution_.share_link(now, member, client);
+}
+
 void RelayTelemetry::discard_pending_loss(const Hop& client) {
   const std::lock_guard lock(shared_->mutex);
   attribution_.discard_pending_loss(client);

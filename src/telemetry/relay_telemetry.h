@@ -157,6 +157,8 @@ class RelayTelemetry {
   const std::map<RelayId, TimePoint>& get_drain_times() const { return drain_times_; }
   // See Attribution::set_gateway.
   void set_gateway(const Hop& client, std::string gateway_name);
+  // See Attribution::share_link.
+  void share_link(TimePoint now, const Hop& member, const Hop& client);
   // See LinkMeter::discard_pending_loss.
   void discard_pending_loss(const Hop& client);
   void remove_link(const Hop& hop);

@@ -15,7 +15,7 @@ namespace listcast::fuzz {
 namespace {
 
 constexpr uint8_t kMediaRecordTypes[] = {wire::kUplinkMediaRecord, wire::kTransitMediaRecord,
-                                         wire::kDownlinkMediaRecord};
+                                         wire::kDownlinkMediaRecord, wire::kSharedMediaRecord};
 
 std::vector<Bytes> make_records() {
   wire::MediaHeader header{.sender = MemberId{1}, .hop_limit = 3};
@@ -23,8 +23,11 @@ std::vector<Bytes> make_records() {
   header.receivers.push_back({MemberId{70000}, RelayId{4095}, kNoRelay});
   std::vector<Bytes> records = {
       wire::encode_attachment_status({.reflexive_address = SocketAddress::from_ipv4(1, 2)}),
-      wire::encode_downlink_control({1000, 1200}), wire::encode_denied_senders({{MemberId{3}}}),
+      wire::encode_downlink_control({1000, 1200}),
+      wire::encode_denied_senders({{MemberId{3}}}),
       wire::encode_ticket_renewal({{1, 2, 3}}),
+      wire::encode_attachment_status({.displaced_members = {{MemberId{3}, 1}}}),
+      wire::encode_member_list({{MemberId{3}, 1, {{1, 2, 3}}}, {MemberId{4}, 0, {{4}}}}),
       wire::encode_route_advertisement({1, {RelayId{1}, RelayId{9}}})};
   for (const uint8_t type : kMediaRecordTypes) {
     wire::MediaHeaderBuffer buffer;
@@ -42,6 +45,12 @@ void parse_records(ByteView input) {
   wire::parse_denied_senders(input);
   wire::parse_ticket_renewal(input);
   wire::parse_route_advertisement(input);
+  if (const auto members = wire::parse_member_list(input)) {
+    const Bytes encoded = wire::encode_member_list(*members);
+    check_property(members->size() <= wire::kMaxSharedMemberCount &&
+                       std::ranges::equal(encoded, input.first(encoded.size())),
+                   "a member list is bounded, and has one encoding");
+  }
   for (const uint8_t type : kMediaRecordTypes) {
     const auto record = wire::parse_media_record(type, input);
     if (!record) continue;

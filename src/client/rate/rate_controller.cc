@@ -111,6 +111,34 @@ void RateController::handle_established(TimePoint now, link::Session& session) {
   }
 }
 
+void RateController::handle_feedback(TimePoint now, const link::Session& session,
+                                     const link::FeedbackSample& sample) {
+  // The uplink's delay then includes the relay's own.
+  if (sample.is_peer_backlogged) uplink_.handle_remote_backlog(now);
+  if (!session.is_shared() || !session.carries_media(now)) return;
+  const link::SessionStatistics& statistics = session.get_statistics();
+  const Duration queue_delay =
+      std::max(statistics.inbound_queue_delay, statistics.outbound_queue_delay);
+  // One late datagram may have waited for a processor.
+  const bool has_queue = std::min(queue_delay, std::exchange(previous_queue_delay_, queue_delay)) >=
+                         congestion::kStandingQueueDelay;
+  const link::SessionHealth health = session.get_health(now);
+  if (!has_host_stalled(now) &&
+      (has_queue ||
+       std::max(health.inbound_loss_ratio, health.outbound_loss_ratio) > kMaxLossRatioError)) {
+    measurement_end_time_ = now + kTiming.hold_down_time;
+  }
+  if (!needs_packet_results(now)) relay_acknowledged_time_ = sample.outbound_send_time;
+  update_measurement(now);
+}
+
+void RateController::update_measurement(TimePoint now) const {
+  for (const RelayPath& path : attachments_.get_paths()) {
+    if (link::Session* session = path.find_session())
+      session->set_reports_packet_results(needs_packet_results(now));
+  }
+}
+
 void RateController::handle_acknowledgements(TimePoint now, const link::Session& session,
                                              PacketResults results) {
   if (has_host_stalled(now) || is_abandoned_relay(session)) return;
@@ -321,7 +349,13 @@ void RateController::set_direct_load(TimePoint now, const PeerTable& peers,
   }
   const double max_rate = max_direct_bits_per_second_ * static_cast<double>(members_.size());
   if (!direct_limit_) {
+    // Without samples the bound would hold back the relayed video too, until a search has ended.
+    if (const link::Session* session = attachments_.get_primary_session();
+        session != nullptr && session->is_shared() && !needs_packet_results(now)) {
+      uplink_.assume_bound(max_rate + load.relayed_video_rate);
+    }
     direct_limit_.emplace(uplink_, max_rate);
+    update_measurement(now);
     // What a relay acknowledged before its failure would delay the search of a loose bound.
     if (!load.has_relay && direct_limit_->is_bound_loose()) {
       endpoint_.restart_mean_rate(relay_acknowledged_time_);

@@ -47,6 +47,9 @@ class RateController {
   void restore_uplink_history(TimePoint now, const UplinkHistory& history);
 
   void handle_established(TimePoint now, link::Session& session);
+  // `session` is a relay's, and `sample` has a round-trip time.
+  void handle_feedback(TimePoint now, const link::Session& session,
+                       const link::FeedbackSample& sample);
   void handle_acknowledgements(TimePoint now, const link::Session& session, PacketResults results);
   void handle_arrivals(TimePoint now, const link::Session& session, PacketResults results);
   // Each session reports what it has lost at the old address within this time.
@@ -54,8 +57,6 @@ class RateController {
     uplink_.ignore_loss_until(now + kTiming.convergence_time);
     downlink_.ignore_loss_until(now + kTiming.convergence_time);
   }
-  // The relay is behind its socket, so the uplink's delay includes the relay's own.
-  void handle_relay_backlog(TimePoint now) { uplink_.handle_remote_backlog(now); }
 
   // A member's rates to divide among layers, or nothing for a link without a known limit.
   std::optional<double> get_uplink_capacity() const;
@@ -119,6 +120,13 @@ class RateController {
   bool has_host_stalled(TimePoint now) const {
     return now - kTiming.convergence_time < endpoint_.get_stall_time();
   }
+  // A shared session is usually a clean link inside a site, on which nothing is measured per packet
+  // until its feedback shows a queue or loss, or the members send direct copies.
+  bool needs_packet_results(TimePoint now) const {
+    return now < measurement_end_time_ || direct_limit_ || uplink_.get_rate() ||
+           downlink_.get_rate();
+  }
+  void update_measurement(TimePoint now) const;
   // The rate for the pacer, before its margin.
   std::optional<double> get_burst_capacity() const;
   std::optional<double> get_relay_burst_capacity() const;
@@ -163,6 +171,9 @@ class RateController {
   TimePoint relay_change_time_;
   // When the last datagram that a relay acknowledged was sent.
   TimePoint relay_acknowledged_time_;
+  TimePoint measurement_end_time_ = TimePoint::min();
+  // In the previous feedback of a shared session with media.
+  Duration previous_queue_delay_{};
   double uplink_demand_ = 0;
   bool has_paused_video_ = false;
   // Video that overloads the limit anyway stays dropped while a search waits for the budget. Its

@@ -86,6 +86,20 @@ std::string CallFixture::create_token(const std::string& identity, auth::Grants 
 
 Participant& CallFixture::add_participant(size_t site, auth::Grants grants, bool has_site_hint,
                                           const std::string& call_name) {
+  return create_participant(site, grants, has_site_hint, call_name, false, nullptr);
+}
+
+Participant& CallFixture::add_port_owner(size_t site) {
+  return create_participant(site, {}, true, "", true, nullptr);
+}
+
+Participant& CallFixture::add_port_user(Participant& owner) {
+  return create_participant(owner.site, {}, true, "", false, &owner);
+}
+
+Participant& CallFixture::create_participant(size_t site, auth::Grants grants, bool has_site_hint,
+                                             const std::string& call_name, bool shares_port,
+                                             Participant* port_owner) {
   const size_t index = participants_.size();
   ClientOptions options{topology_,
                         create_token("member " + std::to_string(index), grants, call_name)};
@@ -94,7 +108,8 @@ Participant& CallFixture::add_participant(size_t site, auth::Grants grants, bool
   options.exchanges_peer_data = exchanges_peer_data_;
   if (has_site_hint) options.site = cluster_.config.sites[site].name;
   Participant& participant = participants_.emplace_back(
-      network_, SocketAddress::from_ipv4(kFirstParticipantHost + index, 5000), options, random_);
+      network_, SocketAddress::from_ipv4(kFirstParticipantHost + index, 5000), options, random_,
+      shares_port, port_owner);
   participant.site = site;
   participant.port.handle_datagram = [&](const SocketAddress& source, MutableBytes datagram) {
     receive_at_home(participant, source, datagram);
@@ -264,8 +279,7 @@ void CallFixture::receive_at_home(Participant& participant, const SocketAddress&
     participant.timers.emplace(
         now() + *queue_delay + kHomeDelay,
         [&, source, bytes = Bytes(datagram.begin(), datagram.end())]() mutable {
-          participant.core.handle_datagram(now(), source, bytes);
-          dispatch_events(participant.core, participant);
+          participant.handle_datagram(source, bytes);
         });
   }
 }

@@ -48,6 +48,8 @@ class CallFixture : public ::testing::TestWithParam<int>, private directory::Sto
   // The relays from index `first_ipv6_relay` on have IPv6 addresses. Participants have both kinds.
   explicit CallFixture(size_t site_count = 3, uint32_t first_site_relay_count = 2,
                        size_t first_ipv6_relay = SIZE_MAX);
+  // The members of a shared port send when they are destroyed.
+  ~CallFixture() override { network_.filter = nullptr; }
 
   // An empty `call_name` stands for the fixture's own call, here and below.
   std::string create_token(const std::string& identity, auth::Grants grants = {},
@@ -55,6 +57,9 @@ class CallFixture : public ::testing::TestWithParam<int>, private directory::Sto
   // Adds a participant that has not joined. Without `has_site_hint` it has to measure.
   Participant& add_participant(size_t site, auth::Grants grants = {}, bool has_site_hint = true,
                                const std::string& call_name = "");
+  // The same for members that share a port, as those of a gateway do. See Participant.
+  Participant& add_port_owner(size_t site);
+  Participant& add_port_user(Participant& owner);
   // Adds participants, spread over the first `site_count` sites, that have not joined.
   void add_participants(size_t count, size_t site_count);
   // Joins all participants, and waits until they are attached.
@@ -105,6 +110,9 @@ class CallFixture : public ::testing::TestWithParam<int>, private directory::Sto
   void write_batch(uint64_t sequence, std::vector<directory::StorageWrite> /*writes*/) override {
     written_sequence_ = sequence;
   }
+  Participant& create_participant(size_t site, auth::Grants grants, bool has_site_hint,
+                                  const std::string& call_name, bool shares_port,
+                                  Participant* port_owner);
   void start_directory();
   void route_datagram(testing::MemoryNetwork::Datagram datagram);
   void receive_at_home(Participant& participant, const SocketAddress& source, ByteView datagram);

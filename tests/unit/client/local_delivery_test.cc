@@ -186,16 +186,13 @@ class LocalDeliveryTest : public CallFixture {
     });
   }
 
-  // After loss, rate control decides when the video between two hosts returns.
-  void expect_complete_flows(bool includes_remote_video = true) {
+  void expect_complete_flows() {
     measure_call();
     for (const Browser& sender : browsers_) {
       for (Browser& receiver : browsers_) {
         const bool is_expected =
             &sender != &receiver && !receiver.left_sources.contains(sender.identity);
         for (const uint8_t track_id : {kAudio, kHighLayer}) {
-          if (!includes_remote_video && track_id != kAudio && sender.host != receiver.host)
-            continue;
           EXPECT_EQ(count_frames(sender, receiver, track_id), is_expected ? 50 : 0)
               << sender.identity << " to " << receiver.identity << ", track " << int{track_id};
         }
@@ -312,7 +309,7 @@ TEST_P(LocalDeliveryTest, RandomMovesFiltersAndLossKeepOrderUniquenessAndLeaves)
   }
   for (Host& host : hosts_) host.loss_ratio = 0;
   run_call(2s);
-  expect_complete_flows(/*includes_remote_video=*/false);
+  expect_complete_flows();
 }
 
 }  // namespace

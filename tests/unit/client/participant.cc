@@ -11,6 +11,11 @@ constexpr size_t kIpAndUdpSize = 28;
 // In frames.
 constexpr int kKeyframeInterval = 120;
 
+ClientOptions set_shared_port(ClientOptions options, std::shared_ptr<SharedPort> shared_port) {
+  options.shared_port = std::move(shared_port);
+  return options;
+}
+
 }  // namespace
 
 std::optional<Duration> LinkDirection::transmit(TimePoint now, size_t size, Random& random) {
@@ -39,14 +44,20 @@ double LinkDirection::find_peak_load(TimePoint start) const {
 }
 
 Participant::Participant(testing::MemoryNetwork& memory_network, const SocketAddress& address,
-                         ClientOptions options, Random& random_source)
+                         ClientOptions options, Random& random_source, bool shares_port,
+                         Participant* port_owner)
     : network(memory_network),
       port(network.bind(address)),
       random(random_source),
-      core(std::move(options), port, random) {
+      shared_port(shares_port ? std::make_shared<SharedPort>(port, random) : nullptr),
+      core(set_shared_port(std::move(options), port_owner ? port_owner->shared_port : shared_port),
+           port_owner ? port_owner->port : port, random) {
+  if (port_owner) port_owner->port_users.push_back(this);
   port.get_next_deadline = [this] {
     const TimePoint timer = timers.empty() ? kNever : timers.begin()->first;
-    return std::max(stall_end_time, std::min(core.get_next_deadline(), timer));
+    return std::max(stall_end_time,
+                    std::min({core.get_next_deadline(), timer,
+                              shared_port ? shared_port->get_next_deadline() : kNever}));
   };
   port.handle_timeout = [this] {
     while (!timers.empty() && timers.begin()->first <= network.now) {
@@ -54,7 +65,15 @@ Participant::Participant(testing::MemoryNetwork& memory_network, const SocketAdd
     }
     if (core.get_next_deadline() <= network.now) core.handle_timeout(network.now);
     dispatch_events(core, *this);
+    if (shared_port) shared_port->handle_timeout(network.now);
   };
+}
+
+void Participant::handle_datagram(const SocketAddress& source, MutableBytes datagram) {
+  shared_port ? shared_port->handle_datagram(network.now, source, datagram)
+              : core.handle_datagram(network.now, source, datagram);
+  dispatch_events(core, *this);
+  for (Participant* user : port_users) dispatch_events(user->core, *user);
 }
 
 void Participant::start_media(const std::vector<double>& video_rates) {

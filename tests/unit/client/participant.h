@@ -5,6 +5,7 @@
 #include <set>
 
 #include "client/client_core.h"
+#include "client/shared_port.h"
 #include "tests/support/memory_network.h"
 
 namespace listcast::client {
@@ -51,8 +52,13 @@ struct Flow {
 };
 
 struct Participant final : Listener {
+  // With `port_owner`, it uses that participant's shared port and home link, as a gateway's members
+  // do. With `shares_port`, it becomes such an owner.
   Participant(testing::MemoryNetwork& memory_network, const SocketAddress& address,
-              ClientOptions options, Random& random_source);
+              ClientOptions options, Random& random_source, bool shares_port = false,
+              Participant* port_owner = nullptr);
+
+  void handle_datagram(const SocketAddress& source, MutableBytes datagram);
 
   // Publishes audio as track 0, and one video track per rate, as the layers of one source.
   void start_media(const std::vector<double>& video_rates);
@@ -78,6 +84,9 @@ struct Participant final : Listener {
   testing::MemoryNetwork::Port& port;
   Random& random;
   size_t site = 0;
+  std::shared_ptr<SharedPort> shared_port;
+  // The others that use this participant's `shared_port`.
+  std::vector<Participant*> port_users;
   ClientCore core;
 
   LinkDirection uplink;
