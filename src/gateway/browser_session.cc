@@ -58,7 +58,7 @@ void BrowserSession::run_guarded(TimePoint now, absl::FunctionRef<void()> functi
   } catch (const std::exception& error) {
     spdlog::error("a browser session has failed: {}", error.what());
     send_error({"internal_error", "the gateway has failed to serve this connection"}, "", true);
-    client_.reset();
+    has_failed_ = true;
   }
 }
 
@@ -231,10 +231,13 @@ BrowserSample BrowserSession::take_sample(TimePoint now) {
 
 TimePoint BrowserSession::handle_timeout(TimePoint now) {
   run_guarded(now, [&] {
+    if (has_failed_) return;
     if (now >= tick_time_) handle_tick();
     if (client_) client_->handle_timeout(now);
     state_ == State::kClosed ? release_client() : media_.handle_timeout(now);
   });
+  // Only here can the client be destroyed, and with it the LocalCall that passes on its input.
+  if (has_failed_) client_.reset();
   if (state_ == State::kClosed && !client_) {
     handle_finished_();
     return kNever;

@@ -152,6 +152,8 @@ class BrowserSession final : MediaConnection::Handler,
   TimePoint admission_deadline_;
   LoadReservation reservation_;
   bool has_drain_notice_ = false;
+  // Whether run_guarded has caught an exception.
+  bool has_failed_ = false;
   MediaConnection media_;
   std::unique_ptr<MemberClient> client_;
   std::unique_ptr<ClusterProbe> probe_;

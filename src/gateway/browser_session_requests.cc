@@ -118,6 +118,7 @@ void BrowserSession::create_client(const std::string& token, uint64_t join_order
   client_ = std::make_unique<MemberClient>(resources_, token, join_order,
                                            media_.get_peer_connection(), media_.get_local_tracks(),
                                            timer_, static_cast<CallMember::Handler&>(*this));
+  media_.get_ice_session().set_input_queue(client_->get_input_queue());
 }
 
 // TCP also delivers the messages of a page that has been reloaded since. A message proves only that

@@ -32,6 +32,8 @@ struct CoreResources {
   const std::string username_prefix;
   IceServer ice{host, counters, username_prefix};
   TimerQueue timers;
+  // Those of the InputQueues. Each runs after all `timers` that the previous one has woken.
+  TimerQueue input_timers;
   Admission admission;
   HealthMonitor health{host, random};
   VideoScheduler video;

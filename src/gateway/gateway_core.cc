@@ -85,10 +85,12 @@ void GatewayCore::start_round(TimePoint now, Duration previous_duration) {
     send_drain_notices(now);
   }
   resources_->timers.start_round(now);
+  resources_->input_timers.start_round(now);
 }
 
 bool GatewayCore::run_round_step(TimePoint now) {
-  if (resources_->timers.run_next_timer(now)) return true;
+  if (resources_->timers.run_next_timer(now) || resources_->input_timers.run_next_timer(now))
+    return true;
   if (finished_ids_.empty()) return false;
   for (const SessionId id : std::exchange(finished_ids_, {})) {
     sessions_.erase(id);
@@ -99,7 +101,8 @@ bool GatewayCore::run_round_step(TimePoint now) {
 
 TimePoint GatewayCore::get_next_deadline() const {
   if (resources_->video.has_waiting_video()) return {};
-  return std::min(load_time_, resources_->timers.get_next_deadline());
+  return std::min({load_time_, resources_->timers.get_next_deadline(),
+                   resources_->input_timers.get_next_deadline()});
 }
 
 void GatewayCore::measure_load(TimePoint now) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "webrtc/dtls.h"
 #include "webrtc/stun.h"
 
 namespace listcast::gateway {
@@ -48,6 +49,18 @@ bool IceServer::Session::handle_check(TimePoint now, const IceRoute& route) {
   return true;
 }
 
+void IceServer::Session::handle_datagram(TimePoint now, TimePoint arrival_time,
+                                         const IceRoute& route, ByteView datagram) {
+  // Firefox nominates every route that it checks, also one that works only towards the gateway. Its
+  // handshake shows which one it uses.
+  if (!has_authentic_datagram_) selected_route_ = route;
+  if (handler_.handle_datagram(now, arrival_time, datagram)) {
+    selected_route_ = route;
+    receive_time_ = now;
+    has_authentic_datagram_ = true;
+  }
+}
+
 void IceServer::Session::remove_route(IceRoute route) {
   std::erase(routes_, route);
   server_.sessions_by_route_.erase(route);
@@ -69,15 +82,20 @@ bool IceServer::handle_datagram(TimePoint now, TimePoint arrival_time, const Ice
     return false;
   }
   Session& session = *entry->second;
-  // Firefox nominates every route that it checks, also one that works only towards the gateway. Its
-  // handshake shows which one it uses.
-  if (!session.has_authentic_datagram_) session.selected_route_ = route;
-  if (session.handler_.handle_datagram(now, arrival_time, datagram)) {
-    session.selected_route_ = route;
-    session.receive_time_ = now;
-    session.has_authentic_datagram_ = true;
+  const std::shared_ptr<InputQueue> queue = session.input_queue_.lock();
+  if (queue && !webrtc::is_dtls(datagram)) {
+    queue->add_datagram(now, arrival_time, route, datagram);
+  } else {
+    session.handle_datagram(now, arrival_time, route, datagram);
   }
   return true;
+}
+
+void IceServer::handle_held_datagram(TimePoint now, TimePoint arrival_time, const IceRoute& route,
+                                     ByteView datagram) {
+  const auto entry = sessions_by_route_.find(route);
+  if (entry != sessions_by_route_.end())
+    entry->second->handle_datagram(now, arrival_time, route, datagram);
 }
 
 bool IceServer::handle_stun(TimePoint arrival_time, const IceRoute& route, ByteView datagram) {

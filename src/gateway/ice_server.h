@@ -5,7 +5,7 @@
 #include <map>
 
 #include "base/random.h"
-#include "gateway/host.h"
+#include "gateway/input_queue.h"
 #include "webrtc/counters.h"
 
 namespace listcast::gateway {
@@ -34,6 +34,8 @@ class IceServer {
     // When the last authentic datagram was read, so that the gateway's own backlog is no silence.
     TimePoint get_receive_time() const { return receive_time_; }
     SocketAddress get_address() const { return selected_route_.value_or(IceRoute{}).address; }
+    // Its media passes through `queue` while that exists.
+    void set_input_queue(std::weak_ptr<InputQueue> queue) { input_queue_ = std::move(queue); }
     // Uses the route on which the browser sends.
     void send_batch(ByteView batch, size_t datagram_size);
 
@@ -42,10 +44,13 @@ class IceServer {
 
     // Returns false if another core has `route`.
     bool handle_check(TimePoint now, const IceRoute& route);
+    void handle_datagram(TimePoint now, TimePoint arrival_time, const IceRoute& route,
+                         ByteView datagram);
     void remove_route(IceRoute route);
 
     IceServer& server_;
     Handler& handler_;
+    std::weak_ptr<InputQueue> input_queue_;
     const std::string username_fragment_;
     const std::string password_;
     std::vector<IceRoute> routes_;  // In the order of their last checks
@@ -61,6 +66,9 @@ class IceServer {
   // Returns whether the datagram belongs to a session.
   bool handle_datagram(TimePoint now, TimePoint arrival_time, const IceRoute& route,
                        ByteView datagram);
+  // An InputQueue::Handler.
+  void handle_held_datagram(TimePoint now, TimePoint arrival_time, const IceRoute& route,
+                            ByteView datagram);
 
  private:
   bool handle_stun(TimePoint arrival_time, const IceRoute& route, ByteView datagram);

@@ -6,9 +6,10 @@ namespace listcast::gateway {
 
 std::shared_ptr<LocalCall> LocalCall::find_or_create(CoreResources& resources,
                                                      const std::string& name) {
-  std::weak_ptr<LocalCall>& entry = resources.calls[name];
-  std::shared_ptr<LocalCall> call = entry.lock();
-  if (!call) entry = call = std::make_shared<LocalCall>(resources, name);
+  if (const auto entry = resources.calls.find(name); entry != resources.calls.end())
+    return entry->second.lock();
+  auto call = std::make_shared<LocalCall>(resources, name);
+  resources.calls[name] = call;
   return call;
 }
 

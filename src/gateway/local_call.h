@@ -47,6 +47,8 @@ class LocalCall {
   const std::unique_ptr<ClusterPort> port_;
   const std::shared_ptr<client::SharedPort> shared_port_;
   TimerQueue::Timer timer_;
+  InputQueue input_queue_{resources_.input_timers,
+                          std::bind_front(&IceServer::handle_held_datagram, &resources_.ice)};
 };
 
 // One browser's client in a LocalCall.
@@ -67,6 +69,7 @@ class MemberClient {
   // client or of the socket.
   void handle_timeout(TimePoint now);
 
+  std::shared_ptr<InputQueue> get_input_queue() const { return {call_, &call_->input_queue_}; }
   // The datagrams that the full buffers of the call's socket have dropped since its creation.
   uint64_t get_drop_count() const { return call_->port_->get_drop_count() - initial_drop_count_; }
 

@@ -22,7 +22,10 @@ MediaConnection::MediaConnection(TimePoint now, CoreResources& resources, Handle
             has_sent_datagram_ = true;
             ice_.send_batch(batch, datagram_size);
           },
-          handler, resources.counters) {}
+          handler, resources.counters) {
+  // The InputQueue of the sender's gateway has held the packets.
+  connection_.get_downlink().set_hold_duration(0ms);
+}
 
 void MediaConnection::handle_offer(const OfferMessage& message) {
   post_negotiation_job([this, message]() -> JobQueue::Task {

@@ -44,6 +44,7 @@ class MediaConnection final : private IceServer::Session::Handler {
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const;
 
+  IceServer::Session& get_ice_session() { return ice_; }
   const IceServer::Session& get_ice_session() const { return ice_; }
   webrtc::PeerConnection& get_peer_connection() { return connection_; }
   const webrtc::PeerConnection& get_peer_connection() const { return connection_; }

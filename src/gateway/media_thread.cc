@@ -146,28 +146,26 @@ bool MediaThread::transfer_datagram(TimePoint arrival_time, const IceRoute& rout
     thread = &pool_.get_thread(*index);
   }
   if (thread == nullptr || thread == this) return false;
-  Transfer& transfer = (*transfers_)[thread];
-  transfer.datagrams.push_back({route.address, arrival_time, datagram.size()});
-  transfer.bytes.insert(transfer.bytes.end(), datagram.begin(), datagram.end());
+  (*transfers_)[thread].add_datagram(arrival_time, route, datagram);
   ++transferred_datagram_count_;
   return true;
 }
 
-void MediaThread::post_transfer(Transfer transfer) {
+void MediaThread::post_transfer(DatagramList transfer) {
   if (waiting_transfer_size_ >= kMaxWaitingTransferSize) {
-    transfer_overflow_count_ += transfer.datagrams.size();
+    transfer_overflow_count_ += transfer.get_count();
     return;
   }
   waiting_transfer_size_ += transfer.get_memory_size();
   loop_.post([this, transfer = std::move(transfer)] { handle_transfer(transfer); });
 }
 
-void MediaThread::handle_transfer(const Transfer& transfer) {
+void MediaThread::handle_transfer(const DatagramList& transfer) {
   waiting_transfer_size_ -= transfer.get_memory_size();
   const TimePoint now = io::read_clock();
-  ByteReader reader(transfer.bytes);
-  for (const auto& [source, arrival_time, size] : transfer.datagrams)
-    core_->handle_browser_datagram(now, {source}, reader.read_bytes(size), now - arrival_time);
+  transfer.visit_datagrams([&](TimePoint arrival_time, const IceRoute& route, ByteView datagram) {
+    core_->handle_browser_datagram(now, route, datagram, now - arrival_time);
+  });
 }
 
 uint64_t MediaThread::read_overflow_count() {

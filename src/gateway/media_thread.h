@@ -3,6 +3,7 @@
 #include "gateway/gateway_core.h"
 #include "gateway/handshake_worker.h"
 #include "gateway/ice_tcp_listener.h"
+#include "gateway/input_queue.h"
 #include "gateway/route_table.h"
 
 namespace listcast::gateway {
@@ -47,20 +48,6 @@ class MediaThread final : private Host {
  private:
   class SystemPort;
 
-  // The datagrams that one thread has received for another.
-  struct Transfer {
-    struct Datagram {
-      SocketAddress source;
-      TimePoint arrival_time;
-      size_t size = 0;
-    };
-
-    size_t get_memory_size() const { return bytes.size() + datagrams.size() * sizeof(Datagram); }
-
-    std::vector<Datagram> datagrams;
-    Bytes bytes;
-  };
-
   WallTime get_wall_time() const override;
   std::unique_ptr<ClusterPort> open_cluster_port(bool is_dual_stack,
                                                  ClusterPort::Handler handler) override;
@@ -76,8 +63,8 @@ class MediaThread final : private Host {
   void run_round();
   void read_socket();
   // Thread-safe.
-  void post_transfer(Transfer transfer);
-  void handle_transfer(const Transfer& transfer);
+  void post_transfer(DatagramList transfer);
+  void handle_transfer(const DatagramList& transfer);
   uint64_t read_overflow_count();
   Duration get_idle_duration() const { return sleep_duration_ + loop_.get_wait_duration(); }
 
@@ -91,7 +78,7 @@ class MediaThread final : private Host {
   RouteTable::Cache routes_;
   // For the other threads, while this one reads its socket. Otherwise absent, so that no datagram
   // is transferred twice.
-  std::optional<std::map<MediaThread*, Transfer>> transfers_;
+  std::optional<std::map<MediaThread*, DatagramList>> transfers_;
   // Of the transfers that wait for this thread.
   std::atomic<size_t> waiting_transfer_size_ = 0;
   std::atomic<uint64_t> transfer_overflow_count_ = 0;

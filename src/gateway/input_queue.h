@@ -1,0 +1,71 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "gateway/host.h"
+#include "gateway/timer_queue.h"
+
+namespace listcast::gateway {
+
+// Datagrams from browsers that wait to be handled together.
+class DatagramList {
+ public:
+  void add_datagram(TimePoint arrival_time, const IceRoute& route, ByteView datagram) {
+    entries_.push_back({arrival_time, route, static_cast<uint32_t>(datagram.size())});
+    bytes_.insert(bytes_.end(), datagram.begin(), datagram.end());
+  }
+
+  // Calls `handle_datagram` with the arguments of each add_datagram.
+  void visit_datagrams(const auto& handle_datagram) const {
+    ByteReader reader(bytes_);
+    for (const Entry& entry : entries_)
+      handle_datagram(entry.arrival_time, entry.route, reader.read_bytes(entry.size));
+  }
+
+  // Keeps the memory.
+  void clear() {
+    entries_.clear();
+    bytes_.clear();
+  }
+
+  size_t get_count() const { return entries_.size(); }
+  size_t get_memory_size() const { return bytes_.size() + entries_.size() * sizeof(Entry); }
+
+ private:
+  struct Entry {
+    TimePoint arrival_time;
+    IceRoute route;
+    uint32_t size = 0;
+  };
+
+  std::vector<Entry> entries_;
+  Bytes bytes_;
+};
+
+// Holds the media of one call's browsers briefly. The call is then handled in one pass, while its
+// state is in the cache, and its output forms batches (journal/gateway-input-hold.md). Sans-I/O.
+class InputQueue {
+ public:
+  using Handler = std::function<void(TimePoint now, TimePoint arrival_time, const IceRoute& route,
+                                     ByteView datagram)>;
+
+  static constexpr Duration kMaxHoldDuration = 4ms;
+
+  // `timers` outlives the queue. `handle_datagram` must not use or destroy it.
+  InputQueue(TimerQueue& timers, Handler handle_datagram)
+      : handle_datagram_(std::move(handle_datagram)),
+        timer_(timers, std::bind_front(&InputQueue::handle_timeout, this)) {}
+
+  void add_datagram(TimePoint now, TimePoint arrival_time, const IceRoute& route,
+                    ByteView datagram);
+
+ private:
+  TimePoint handle_timeout(TimePoint now);
+
+  const Handler handle_datagram_;
+  DatagramList datagrams_;
+  TimerQueue::Timer timer_;
+};
+
+}  // namespace listcast::gateway
