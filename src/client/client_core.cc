@@ -165,6 +165,16 @@ std::vector<TrackInfo> ClientCore::list_local_tracks() const {
   return tracks;
 }
 
+bool ClientCore::is_track_needed(std::uint8_t track_id) const {
+  const MediaSession* media_session = implementation_->find_media_session();
+  return media_session == nullptr || media_session->is_track_needed(track_id);
+}
+
+void ClientCore::set_track_suspended(std::uint8_t track_id, bool is_suspended) {
+  if (MediaSession* media_session = implementation_->find_media_session())
+    media_session->set_track_suspended(track_id, is_suspended);
+}
+
 PublishResult ClientCore::publish_track(TimePoint now, TrackConfig config) {
   const PublishResult result = implementation_->settings.tracks.publish_track(std::move(config));
   implementation_->apply_settings(now);

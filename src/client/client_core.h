@@ -170,6 +170,11 @@ class ClientCore {
   ErrorCode set_track_muted(TimePoint now, std::uint8_t track_id, bool is_muted);
   ErrorCode unpublish_track(TimePoint now, std::uint8_t track_id);
   std::vector<TrackInfo> list_local_tracks() const;
+  // For video: whether some member accepts the track, or its rate has yet to be measured.
+  bool is_track_needed(std::uint8_t track_id) const;
+  // The source has been asked to stop a track that is not needed. Unlike a muted one, it stays
+  // available to receivers at its last rate.
+  void set_track_suspended(std::uint8_t track_id, bool is_suspended);
   // Copies `payload` (1 to kMaxPayloadBytes bytes). Returns kNotJoined until the join is saved. The
   // deadline becomes `now`: consecutive sends leave together at the next handle_timeout.
   SendResult send(TimePoint now, std::uint8_t track_id, std::span<const std::uint8_t> payload,

@@ -111,6 +111,10 @@ class MediaSession final : private TransportMember, private link::EndpointHandle
   // Sets the fields that describe the current state and are not counted in place.
   void fill_statistics(ClientStatistics& statistics) const;
   RelaySelection get_relays() const;
+  bool is_track_needed(uint8_t track_id) const { return sender_.is_needed(track_id); }
+  void set_track_suspended(uint8_t track_id, bool is_suspended) {
+    sender_.set_suspended(track_id, is_suspended);
+  }
   std::vector<LocalStream> list_local_streams(TimePoint now) const {
     return sender_.list_local_streams(now);
   }

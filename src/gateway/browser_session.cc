@@ -108,8 +108,13 @@ void BrowserSession::handle_connected(TimePoint now) {
 
 bool BrowserSession::handle_media(TimePoint now, const std::string& mid, size_t layer,
                                   ByteView payload, PacketFlags flags) {
-  const std::optional<uint8_t> track_id = media_.get_local_tracks().find_track_id(mid, layer);
-  return client_ && track_id && client_->send_media(now, *track_id, payload, flags);
+  const LocalTracks& tracks = media_.get_local_tracks();
+  const std::optional<uint8_t> track_id = tracks.find_track_id(mid, layer);
+  if (!client_ || !track_id) return false;
+  if (uplink_limiter_.admit_packet(now, tracks.is_video(*track_id), payload.size()))
+    return client_->send_media(now, *track_id, payload, flags);
+  ++resources_.counters.rate_limit_drop_count;
+  return false;
 }
 
 void BrowserSession::handle_keyframe_request(TimePoint now, webrtc::SourceId track) {
@@ -262,7 +267,11 @@ void BrowserSession::handle_tick() {
   const TimePoint receive_time = media_.get_ice_session().get_receive_time();
   if (now_ >= heartbeat_time_) {
     heartbeat_time_ = now_ + MediaConnection::kHeartbeatInterval;
-    if (client_ && !is_backlogged()) send_heartbeat();
+    if (client_ && !is_backlogged()) {
+      send_heartbeat();
+      if (const auto demand = media_.get_local_tracks().update_demand(now_, client_->core))
+        send_event(*demand);
+    }
   }
   if (client_) {
     client_->member.set_disconnected(state_ != State::kActive ||

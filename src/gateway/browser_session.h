@@ -5,6 +5,7 @@
 #include "gateway/local_call.h"
 #include "gateway/media_connection.h"
 #include "gateway/signaling_session.h"
+#include "gateway/uplink_limiter.h"
 
 namespace listcast::gateway {
 
@@ -144,6 +145,7 @@ class BrowserSession final : MediaConnection::Handler,
   TimePoint message_time_;
   TimePoint heartbeat_time_;
   TokenBucket message_budget_;
+  UplinkLimiter uplink_limiter_;
   // Of the messages before the proof of a membership.
   size_t unauthorized_bytes_ = 0;
   // What has followed a join, unread until the directory has accepted its token.

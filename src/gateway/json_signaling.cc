@@ -148,6 +148,13 @@ json describe(const SpeakersEvent& event) {
   return {{"type", "speakers"}, {"member_ids", event.member_ids}};
 }
 
+json describe(const LayerDemandEvent& event) {
+  json publications = json::array();
+  for (const auto& [mid, label, needed_layers] : event.publications)
+    publications.push_back({{"mid", mid}, {"label", label}, {"needed_layers", needed_layers}});
+  return {{"type", "layer_demand"}, {"publications", std::move(publications)}};
+}
+
 json describe(const ReceiptsEvent& event) {
   return {{"type", "receipts"}, {"receipts", describe_list(event.receipts)}};
 }

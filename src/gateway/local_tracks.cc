@@ -5,6 +5,11 @@
 namespace listcast::gateway {
 namespace {
 
+// Receivers change their layers for a moment when a layout changes or a member moves.
+constexpr Duration kSuspensionDelay = 1s;
+// For the signaling and the encoder's restart.
+constexpr Duration kResumptionTimeout = 1s;
+
 bool is_layer_of(const TrackConfig& config, const Publication& publication) {
   return config.label == publication.label && config.codec == publication.codec->name &&
          config.layer < publication.layer_count &&
@@ -42,7 +47,7 @@ void LocalTracks::check_publications(const Publications& publications) {
 
 bool LocalTracks::set_muted_labels(TimePoint now, const std::set<std::string>& labels) {
   if (publications_ && muted_labels_) {
-    for (const auto& [track_id, layer] : layers_) {
+    for (const Layer& layer : layers_) {
       const std::string& label = publications_->at(layer.mid).label;
       if (muted_labels_->contains(label) && !labels.contains(label))
         connection_.request_keyframe(now, layer.mid, layer.index);
@@ -54,14 +59,23 @@ bool LocalTracks::set_muted_labels(TimePoint now, const std::set<std::string>& l
 void LocalTracks::update_tracks(TimePoint now, client::ClientCore& core) {
   if (!publications_) return;
   const Publications& publications = *publications_;
-  layers_.clear();
+  const std::vector<Layer> previous_layers = std::exchange(layers_, {});
+  const auto add_layer = [&](uint8_t track_id, const std::string& mid, const TrackConfig& config) {
+    const auto previous = std::ranges::find_if(previous_layers, [&](const Layer& layer) {
+      return layer.track_id == track_id && layer.mid == mid && layer.index == config.layer;
+    });
+    layers_.push_back(
+        previous != previous_layers.end()
+            ? *previous
+            : Layer{mid, config.layer, track_id, config.kind == TrackKind::kVideo, now});
+  };
   for (const TrackInfo& track : core.list_local_tracks()) {
     const auto owner = std::ranges::find_if(
         publications, [&](const auto& entry) { return is_layer_of(track.config, entry.second); });
     if (owner == publications.end()) {
       core.unpublish_track(now, track.track_id);
     } else {
-      layers_[track.track_id] = {owner->first, track.config.layer};
+      add_layer(track.track_id, owner->first, track.config);
     }
   }
   std::vector<std::pair<std::string, Publication>> sorted(publications.begin(), publications.end());
@@ -73,34 +87,73 @@ void LocalTracks::update_tracks(TimePoint now, client::ClientCore& core) {
     for (; config.layer < publication.layer_count; ++config.layer) {
       if (find_track_id(mid, config.layer)) continue;
       const PublishResult result = core.publish_track(now, config);
-      if (result.error == ErrorCode::kOk) layers_[result.track_id] = {mid, config.layer};
+      if (result.error == ErrorCode::kOk) add_layer(result.track_id, mid, config);
     }
   }
+  // A later publication can have the same label.
+  for (const Layer& layer : previous_layers)
+    has_demand_changed_ |= layer.is_suspended && !find_track_id(layer.mid, layer.index);
+  for (const Layer& layer : layers_) update_mute(now, layer, core);
+}
+
+void LocalTracks::update_mute(TimePoint now, const Layer& layer, client::ClientCore& core) const {
   if (!muted_labels_) return;
-  for (const auto& [track_id, layer] : layers_) {
-    // The receivers of a muted layer move to another.
-    const bool is_muted = muted_labels_->contains(publications.at(layer.mid).label) ||
-                          connection_.is_layer_paused(layer.mid, layer.index);
-    core.set_track_muted(now, track_id, is_muted);
+  // The receivers of a muted layer move to another.
+  const bool is_paused = !layer.is_suspended && now >= layer.resumption_deadline &&
+                         connection_.is_layer_paused(layer.mid, layer.index);
+  core.set_track_muted(now, layer.track_id,
+                       is_paused || muted_labels_->contains(publications_->at(layer.mid).label));
+}
+
+std::optional<LayerDemandEvent> LocalTracks::update_demand(TimePoint now,
+                                                           client::ClientCore& core) {
+  for (Layer& layer : layers_) {
+    if (!layer.is_video) continue;
+    if (core.is_track_needed(layer.track_id)) layer.demand_time = now;
+    if (const bool is_suspended = now >= layer.demand_time + kSuspensionDelay;
+        std::exchange(layer.is_suspended, is_suspended) != is_suspended) {
+      core.set_track_suspended(layer.track_id, is_suspended);
+      layer.resumption_deadline = is_suspended ? TimePoint{} : now + kResumptionTimeout;
+      has_demand_changed_ = true;
+    }
+    if (layer.resumption_deadline != TimePoint{} && now >= layer.resumption_deadline) {
+      layer.resumption_deadline = {};
+      update_mute(now, layer, core);
+    }
   }
+  if (!std::exchange(has_demand_changed_, false)) return std::nullopt;
+  return describe_demand();
+}
+
+LayerDemandEvent LocalTracks::describe_demand() const {
+  LayerDemandEvent event;
+  for (const auto& [mid, publication] : *publications_) {
+    if (publication.codec->kind != TrackKind::kVideo) continue;
+    std::vector<bool> needed_layers(publication.layer_count, true);
+    for (const Layer& layer : layers_) {
+      if (layer.mid == mid) needed_layers.at(layer.index) = !layer.is_suspended;
+    }
+    event.publications.push_back({mid, publication.label, std::move(needed_layers)});
+  }
+  return event;
 }
 
 std::optional<uint8_t> LocalTracks::find_track_id(const std::string& mid,
                                                   size_t layer_index) const {
-  for (const auto& [track_id, layer] : layers_) {
-    if (layer.index == layer_index && layer.mid == mid) return track_id;
+  for (const Layer& layer : layers_) {
+    if (layer.index == layer_index && layer.mid == mid) return layer.track_id;
   }
   return std::nullopt;
 }
 
 bool LocalTracks::is_video(uint8_t track_id) const {
   const Layer* layer = find_layer(track_id);
-  return layer != nullptr && publications_->at(layer->mid).codec->kind == TrackKind::kVideo;
+  return layer != nullptr && layer->is_video;
 }
 
 const LocalTracks::Layer* LocalTracks::find_layer(uint8_t track_id) const {
-  const auto entry = layers_.find(track_id);
-  return entry != layers_.end() ? &entry->second : nullptr;
+  const auto layer = std::ranges::find(layers_, track_id, &Layer::track_id);
+  return layer != layers_.end() ? &*layer : nullptr;
 }
 
 }  // namespace listcast::gateway

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/client_core.h"
+#include "gateway/signaling_events.h"
 #include "gateway/signaling_requests.h"
 #include "webrtc/peer_connection.h"
 
@@ -12,6 +13,13 @@ class LocalTracks {
   struct Layer {
     std::string mid;
     size_t index = 0;
+    uint8_t track_id = 0;
+    bool is_video = false;
+    // When a member last needed it, and whether the browser has since been asked to stop it.
+    TimePoint demand_time;
+    bool is_suspended = false;
+    // Until then its silence follows from a suspension, and not from the browser's own limits.
+    TimePoint resumption_deadline;
   };
 
   // Any 16 labels of this size fit kMaxTotalTrackLabelBytes.
@@ -28,6 +36,9 @@ class LocalTracks {
   bool set_muted_labels(TimePoint now, const std::set<std::string>& labels);
   // Publishes, mutes and unpublishes tracks. Those that `core` has inherited keep their ids.
   void update_tracks(TimePoint now, client::ClientCore& core);
+  // Suspends the video layers that no member needs, and resumes the others. Call it about every
+  // 100 ms. Returns nothing unless the demand has changed.
+  std::optional<LayerDemandEvent> update_demand(TimePoint now, client::ClientCore& core);
 
   std::optional<uint8_t> find_track_id(const std::string& mid, size_t layer_index) const;
   bool is_video(uint8_t track_id) const;
@@ -35,12 +46,16 @@ class LocalTracks {
   const Layer* find_layer(uint8_t track_id) const;
 
  private:
+  void update_mute(TimePoint now, const Layer& layer, client::ClientCore& core) const;
+  LayerDemandEvent describe_demand() const;
+
   webrtc::PeerConnection& connection_;
   // Absent before the first offer.
   std::optional<Publications> publications_;
   // Absent before the first state.
   std::optional<std::set<std::string>> muted_labels_;
-  std::map<uint8_t, Layer> layers_;  // By track id
+  std::vector<Layer> layers_;
+  bool has_demand_changed_ = false;
 };
 
 }  // namespace listcast::gateway

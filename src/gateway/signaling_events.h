@@ -139,6 +139,21 @@ struct SpeakersEvent {
   bool operator==(const SpeakersEvent&) const = default;
 };
 
+struct PublicationDemand {
+  std::string mid;
+  std::string label;
+  // By layer, lowest first: whether the browser should send it.
+  std::vector<bool> needed_layers;
+
+  bool operator==(const PublicationDemand&) const = default;
+};
+
+// Sent when it changes. Until then, and for a publication that it omits, all layers are needed.
+struct LayerDemandEvent {
+  // The video publications.
+  std::vector<PublicationDemand> publications;
+};
+
 struct Receipt {
   uint32_t member_id = 0;
   // Of the newest message that it has confirmed. Absent if it receives none.
@@ -205,7 +220,7 @@ using Event =
     std::variant<GatewaysEvent, JoinedEvent, RedirectEvent, ConfirmJoinEvent, ProbeResultEvent,
                  StandbyReadyEvent, LeftEvent, AnswerEvent, ResumptionEvent, HeartbeatEvent,
                  ErrorEvent, StateAppliedEvent, GrantsEvent, ParticipantsEvent, SpeakersEvent,
-                 ReceiptsEvent, MessagesEvent, QualityEvent, TokenResultEvent, ReachableEvent,
-                 PartitionedEvent>;
+                 LayerDemandEvent, ReceiptsEvent, MessagesEvent, QualityEvent, TokenResultEvent,
+                 ReachableEvent, PartitionedEvent>;
 
 }  // namespace listcast::gateway

@@ -21,6 +21,7 @@ struct Counters {
   uint64_t invalid_rtp_count = 0;
   uint64_t unknown_stream_count = 0;
   uint64_t oversized_packet_count = 0;
+  uint64_t rate_limit_drop_count = 0;
   // These three count video up to the next keyframe: for a loss before the gateway, for the
   // browser's link, and for the gateway's CPU. The last also counts audio that has waited too long.
   uint64_t upstream_loss_drop_count = 0;

@@ -55,7 +55,10 @@ void MediaSender::update_tracks(TimePoint now) {
                .next_sequence = track.next_sequence,
                .skipped_ranges = track.skipped_ranges};
     }
-    if (is_active(now, id)) track.meter.close_interval(now, target_rate_);
+    if (track.suspension == Suspension::kRequested && track.last_send_time < now - kPauseTimeout)
+      track.suspension = Suspension::kStopped;
+    if (is_active(now, id) && track.suspension < Suspension::kStopped)
+      track.meter.close_interval(now, target_rate_);
     update_interest(now, id);
     if (track.needs_keyframe) request_keyframe(now, id);
     track.sibling_tracks = 0;
@@ -102,12 +105,33 @@ uint32_t MediaSender::get_announced_kbps(TimePoint now, uint8_t track_id) const 
   const Track& track = tracks_[track_id];
   // A receiver that declines a layer still gets a lower one.
   const uint32_t kbps = track.meter.get_announced_kbps();
-  if (kbps == 0 || !is_static_video(now, track_id) || track.sibling_tracks != 0) return kbps;
+  if (kbps == 0 || !is_static_video(now, track_id) || track.sibling_tracks != 0 ||
+      track.suspension >= Suspension::kStopped)
+    return kbps;
   // Requested keyframes are left out, and a slide show has ended once two slides are missing.
   const auto& [start_time, interval, size] = track.last_slide;
   const double slide_kbps =
       now - 2 * interval < start_time ? 8.0 * size / to_milliseconds(interval) : 0;
   return std::max(slide_kbps, std::min<double>(kbps, kMaxStaticKbps));
+}
+
+bool MediaSender::is_needed(uint8_t track_id) const {
+  // A receiver with a limited downlink accepts no track whose rate is unknown.
+  if (track_id >= tracks_.size() || tracks_[track_id].meter.get_announced_kbps() == 0) return true;
+  return std::ranges::any_of(peers_.list_peers(), [&](const Peer& peer) {
+    return peer.is_permitted && (peer.remote_state.declined_tracks() & to_bit(track_id)) == 0;
+  });
+}
+
+void MediaSender::set_suspended(uint8_t track_id, bool is_suspended) {
+  using enum Suspension;
+  if (track_id >= tracks_.size()) return;
+  Suspension& suspension = tracks_[track_id].suspension;
+  if (suspension >= kStopped) {
+    suspension = is_suspended ? kStopped : kResuming;
+  } else {
+    suspension = is_suspended ? kRequested : kNone;
+  }
 }
 
 std::vector<LocalStream> MediaSender::list_local_streams(TimePoint now) const {
@@ -189,6 +213,11 @@ uint64_t MediaSender::send_packet(TimePoint now, uint8_t track_id, ByteView payl
     track.last_change_time = now;
   }
   if (is_video) next_deadline_ = std::min(next_deadline_, get_pause_time(now, track_id));
+  if (track.suspension >= Suspension::kStopped) {
+    track.suspension =
+        track.suspension == Suspension::kStopped ? Suspension::kRequested : Suspension::kNone;
+    track.meter.restart_interval(now);
+  }
   track.meter.count_packet(now, payload.size() + kPacketOverhead, flags.is_keyframe);
   if (flags.is_keyframe)
     track.keyframe_size =

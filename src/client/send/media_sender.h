@@ -22,6 +22,10 @@ class MediaSender {
     size_t size = 0;
   };
 
+  // Whether a source has been asked to stop a track that nobody needs, and has done so. A stopped
+  // track keeps its announced rate, by which receivers decide to accept it again.
+  enum class Suspension : uint8_t { kNone, kRequested, kStopped, kResuming };
+
   struct Track {
     // 0 while the id is not in use.
     uint32_t generation = 0;
@@ -50,6 +54,7 @@ class MediaSender {
 
     SendHistory history;
     RateMeter meter;
+    Suspension suspension = Suspension::kNone;
     TimePoint last_send_time = TimePoint::min();
     // The same without requested keyframes, which show no change of the source.
     TimePoint last_change_time = TimePoint::min();
@@ -104,6 +109,9 @@ class MediaSender {
   bool is_static_video(TimePoint now, uint8_t track_id) const;
   // The rate that receivers budget for the track, or 0 if it is not measured yet.
   uint32_t get_announced_kbps(TimePoint now, uint8_t track_id) const;
+  // See ClientCore::is_track_needed and ClientCore::set_track_suspended.
+  bool is_needed(uint8_t track_id) const;
+  void set_suspended(uint8_t track_id, bool is_suspended);
   std::vector<LocalStream> list_local_streams(TimePoint now) const;
   // Makes a track active ahead of its first packet, so that it gets receivers. The other layers of
   // a paused source resume with it.

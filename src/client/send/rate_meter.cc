@@ -50,8 +50,7 @@ void RateMeter::close_interval(TimePoint now, double target_rate) {
   total_delta_size_ = total_delta_size_ * weight + interval_delta_size_;
   total_packet_count_ = total_packet_count_ * weight + interval_packet_count_;
   total_duration_ = from_seconds(to_seconds(total_duration_) * weight) + interval;
-  interval_start_ = now;
-  interval_size_ = interval_delta_size_ = interval_packet_count_ = 0;
+  restart_interval(now);
 
   const double kbps = std::max(1.0, get_bits_per_second() / 1000);
   if (std::abs(kbps - announced_kbps_) > std::max(announced_kbps_ * kAnnouncementThreshold, 10.0) ||

@@ -18,6 +18,12 @@ class RateMeter {
   // send, with headers.
   void close_interval(TimePoint now, double target_rate);
 
+  // Discards the current interval, which a pause has cut short.
+  void restart_interval(TimePoint now) {
+    interval_start_ = now;
+    interval_size_ = interval_delta_size_ = interval_packet_count_ = 0;
+  }
+
   // Both are 0 until the first interval has closed.
   double get_bits_per_second() const { return to_rate(total_size_ * 8); }
   double get_packets_per_second() const { return to_rate(total_packet_count_); }
