@@ -121,12 +121,13 @@ std::vector<PeerData> ClientCore::take_peer_data() {
 }
 
 DataSendResult ClientCore::send_data(TimePoint now, std::span<const std::uint8_t> payload,
-                                     const DataOptions& options) {
+                                     const DataOptions& options, std::uint64_t reliable_id) {
   MediaSession* session = implementation_->find_media_session();
   if (session == nullptr) return {ErrorCode::kNotJoined};
-  const ErrorCode error = session->get_data_exchange().send_message(
-      now, implementation_->last_data_id + 1, payload, options);
-  return {error, error == ErrorCode::kOk ? ++implementation_->last_data_id : 0};
+  const uint64_t id =
+      options.is_reliable && reliable_id != 0 ? reliable_id : ++implementation_->last_data_id;
+  const ErrorCode error = session->get_data_exchange().send_message(now, id, payload, options);
+  return {error, error == ErrorCode::kOk ? id : 0};
 }
 
 void ClientCore::confirm_data(std::uint32_t sender_id, std::uint64_t message_id) {

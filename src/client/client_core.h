@@ -158,8 +158,10 @@ class ClientCore {
   // Data messages. A resumed core's message ids are higher than those of its predecessors, and it
   // receives again what they have not confirmed.
 
+  // A driver that numbers all reliable messages by itself passes an increasing `reliable_id`. It
+  // can then repeat them after a resumption, because receivers drop an id that has not increased.
   DataSendResult send_data(TimePoint now, std::span<const std::uint8_t> payload,
-                           const DataOptions& options);
+                           const DataOptions& options, std::uint64_t reliable_id = 0);
   // Confirms the sender's reliable messages up to `message_id`. See ClientOptions::confirms_data.
   void confirm_data(std::uint32_t sender_id, std::uint64_t message_id);
 

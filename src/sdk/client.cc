@@ -112,7 +112,7 @@ SendResult Client::send(uint8_t track_id, std::span<const uint8_t> payload, Pack
 }
 
 DataSendResult Client::send_data(std::span<const uint8_t> payload, const DataOptions& options) {
-  return call_core(*driver_, *hosted_, &ClientCore::send_data, payload, options);
+  return call_core(*driver_, *hosted_, &ClientCore::send_data, payload, options, 0);
 }
 
 ErrorCode Client::request_keyframe(uint32_t sender_id, uint8_t track_id) {

@@ -32,6 +32,7 @@ ErrorCode DataExchange::send_message(TimePoint now, uint64_t message_id, ByteVie
       options.recipients.size() > kMaxDataRecipientCount)
     return ErrorCode::kInvalidArgument;
   if (!member_.grants.can_publish_data()) return ErrorCode::kPermissionDenied;
+  if (options.is_reliable && message_id <= last_reliable_id_) return ErrorCode::kInvalidArgument;
   PendingMessage pending{{message_id}, 0, std::max(payload.size(), kMinPendingBytes)};
   if (options.is_reliable && pending_size_ + pending.size > kMaxPendingBytes)
     return ErrorCode::kQueueFull;
@@ -51,6 +52,7 @@ ErrorCode DataExchange::send_message(TimePoint now, uint64_t message_id, ByteVie
   }
   next_deadline_ = now;
   if (!options.is_reliable) return ErrorCode::kOk;
+  last_reliable_id_ = message_id;
   pending.result.unconfirmed_recipients = {unknown_identities.begin(), unknown_identities.end()};
   if (pending.recipient_count == 0) {
     results_.push_back(std::move(pending.result));

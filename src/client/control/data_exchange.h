@@ -68,6 +68,7 @@ class DataExchange {
   std::map<MemberId, Channel> channels_;
   std::map<uint64_t, PendingMessage> pending_messages_;  // By id
   size_t pending_size_ = 0;
+  uint64_t last_reliable_id_ = 0;
   std::deque<DataResult> results_;
   // Those whose receiver has a message.
   std::set<MemberId> readable_senders_;

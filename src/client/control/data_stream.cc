@@ -180,6 +180,8 @@ void DataReceiver::add_message(const std::string& content, bool is_reliable) {
       fields.payload().size() > kMaxDataBytes) {
     return;
   }
+  if (is_reliable && fields.message_id() <= received_id_) return skip_message();
+  if (is_reliable) received_id_ = fields.message_id();
   messages_.push_back({{.message_id = fields.message_id(),
                         .topic = fields.topic(),
                         .payload = {fields.payload().begin(), fields.payload().end()},
@@ -187,9 +189,22 @@ void DataReceiver::add_message(const std::string& content, bool is_reliable) {
                        received_end_});
 }
 
+// A repetition is confirmed together with the reliable message before it.
+void DataReceiver::skip_message() {
+  for (auto entry = messages_.rbegin(); entry != messages_.rend(); ++entry) {
+    if (!entry->message.is_reliable) continue;
+    entry->end_number = received_end_;
+    return;
+  }
+  taken_end_ = received_end_;
+  (unconfirmed_messages_.empty() ? confirmed_end_ : unconfirmed_messages_.back().second) =
+      taken_end_;
+}
+
 DataMessage DataReceiver::take_message() {
   ReceivedMessage entry = std::move(messages_.front());
   messages_.pop_front();
+  if (entry.message.is_reliable) taken_id_ = entry.message.message_id;
   if (entry.message.is_reliable && entry.end_number > taken_end_) {
     taken_end_ = entry.end_number;
     unconfirmed_messages_.emplace_back(entry.message.message_id, taken_end_);
@@ -209,6 +224,7 @@ void DataReceiver::discard_messages() {
   fragments_.clear();
   partial_content_.clear();
   received_end_ = taken_end_;
+  received_id_ = taken_id_;
 }
 
 proto::DataAcknowledgement DataReceiver::make_acknowledgement(uint64_t epoch) const {

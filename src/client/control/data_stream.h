@@ -99,6 +99,7 @@ class DataReceiver {
   };
 
   void add_message(const std::string& content, bool is_reliable);
+  void skip_message();
 
   // Those from received_end_ on that have arrived early.
   std::map<uint64_t, proto::ReliableFragment> fragments_;
@@ -107,6 +108,9 @@ class DataReceiver {
   // The end of the last reliable message that take_message has returned.
   uint64_t taken_end_ = 0;
   uint64_t confirmed_end_ = 0;
+  // Of the reliable messages in messages_ or before, and of those before.
+  uint64_t received_id_ = 0;
+  uint64_t taken_id_ = 0;
   std::deque<ReceivedMessage> messages_;
   // The id and the end of each message between confirmed_end_ and taken_end_.
   std::deque<std::pair<uint64_t, uint64_t>> unconfirmed_messages_;

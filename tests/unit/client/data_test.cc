@@ -119,6 +119,22 @@ TEST_P(DataTest, ResumedSenderContinuesWithHigherIds) {
   EXPECT_TRUE(std::ranges::is_sorted(participants_[1].data_messages, {}, &DataMessage::message_id));
 }
 
+TEST_P(DataTest, MessageThatASuccessorRepeatsArrivesOnce) {
+  start_members(2);
+  for (const size_t index : {0, 1})
+    participants_[0].core.send_data(now(), make_payload(index), {}, index + 1);
+  run_for(500ms);
+  participants_[0].port.is_stopped = true;
+  Participant& resumed = add_participant(1);
+  resumed.core.resume(now(), participants_[0].core.export_state(), 1);
+  for (const size_t index : {1, 2}) {
+    resumed.core.send_data(now(), make_payload(index), {}, index + 1);
+    run_for(1s);
+    expect_series(participants_[1], index + 1);
+    expect_confirmations(resumed, index);
+  }
+}
+
 TEST_P(DataTest, SilentRecipientIsReportedAndDelaysNoOther) {
   start_members(3);
   participants_[1].port.is_stopped = true;
