@@ -8,12 +8,14 @@ namespace {
 constexpr size_t kMaxFieldOverhead = 16;
 static_assert(kMaxMetadataBytes + kMaxMessageBytes + 2 * kMaxFieldOverhead <=
               client::kMaxPeerDataBytes);
+static_assert(kMaxDetailsBytes + 2 * kMaxFieldOverhead <= client::kMaxPeerDataBytes);
 
 }  // namespace
 
 void BrowserExchange::apply_state(const StateRequest& state) {
   is_outdated_ = true;
   metadata_ = state.metadata;
+  details_ = state.details;
   browser_roster_version_ = state.roster_version;
   listed_members_.emplace();
   for (const auto& [member_id, member] : state.members) {
@@ -95,6 +97,7 @@ void BrowserExchange::forward_messages(uint32_t member_id, Peer& peer,
 std::string BrowserExchange::encode_data(const Peer& peer) const {
   proto::BrowserData data;
   data.set_metadata(metadata_);
+  data.set_details(details_);
   data.set_is_disconnected(is_disconnected_);
   data.set_received_sequence(peer.received_sequence);
   size_t size = metadata_.size() + kMaxFieldOverhead;
@@ -104,6 +107,12 @@ std::string BrowserExchange::encode_data(const Peer& peer) const {
     *data.add_messages() = message;
   }
   return data.SerializeAsString();
+}
+
+std::optional<std::string> BrowserExchange::find_details(uint32_t member_id) const {
+  if (const proto::BrowserData* data = find_data(member_id)) return data->details();
+  const auto entry = peers_.find(member_id);
+  return entry != peers_.end() && entry->second.is_sdk_member ? std::optional("") : std::nullopt;
 }
 
 const proto::BrowserData* BrowserExchange::find_data(uint32_t member_id) const {

@@ -46,6 +46,8 @@ class BrowserExchange {
 
   // Returns null unless the member is known to be a browser.
   const proto::BrowserData* find_data(uint32_t member_id) const;
+  // See ParticipantDescription::details.
+  std::optional<std::string> find_details(uint32_t member_id) const;
   // Also drops the messages that the receipts report as undeliverable.
   // One that was dropped unreported would be confirmed with its successor.
   std::vector<Receipt> take_receipts();
@@ -62,6 +64,7 @@ class BrowserExchange {
   std::optional<std::set<uint32_t>> listed_members_;
   uint64_t browser_roster_version_ = 0;
   std::string metadata_;
+  std::string details_;
   bool is_disconnected_ = false;
   bool is_outdated_ = false;
 };

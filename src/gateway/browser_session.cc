@@ -42,6 +42,7 @@ BrowserSession::BrowserSession(TimePoint open_time, CoreResources& resources,
       challenge_time_(open_time),
       message_budget_(kMessagesPerSecond, kMaxMessageBurst),
       media_(open_time, resources, *this) {
+  signaling_->set_owner(*this);
   timer_.wake();
 }
 
@@ -102,6 +103,7 @@ void BrowserSession::handle_answer(TimePoint now, const AnswerEvent& answer) {
 }
 
 void BrowserSession::handle_connected(TimePoint now) {
+  send_event(ConnectedEvent{});
   reservation_.note_connection(now);
   if (state_ == State::kActive) media_.set_request_class(RequestClass::kResumption);
 }

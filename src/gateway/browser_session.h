@@ -13,7 +13,8 @@ namespace listcast::gateway {
 // Sans-I/O. browser_session_requests.cc handles the requests, and browser_session.cc the rest.
 class BrowserSession final : MediaConnection::Handler,
                              CallMember::Handler,
-                             ConnectionTable::Connection {
+                             ConnectionTable::Connection,
+                             SignalingSession::Owner {
  public:
   // The WebSocket has opened at `open_time`. `handle_finished` runs once the session is closed and
   // has no leave left to save, and must not destroy it.
@@ -71,6 +72,7 @@ class BrowserSession final : MediaConnection::Handler,
   void handle_request(const AnswerAppliedRequest& request);
   void handle_request(const StateRequest& request);
   void handle_request(const HeartbeatRequest& request);
+  void handle_request(const DataRequest& request);
   void handle_request(const LeaveRequest& request);
   void create_client(const std::string& token, uint64_t join_order = 0);
   // Returns whether the browser has been sent to the call's gateway.
@@ -92,6 +94,10 @@ class BrowserSession final : MediaConnection::Handler,
   bool accepts_offers() const override { return is_authorized(); }
   void handle_answer(TimePoint now, const AnswerEvent& answer) override;
   void handle_connected(TimePoint now) override;
+  void handle_transport_data(ByteView data) override { send_event(TransportDataEvent{data}); }
+  client::ClientCore* find_core() override { return client_ ? &client_->core : nullptr; }
+  MediaConnection& get_media_connection() override { return media_; }
+  WallTime get_wall_time() const override { return resources_.host.get_wall_time(); }
   bool handle_media(TimePoint now, const std::string& mid, size_t layer, ByteView payload,
                     PacketFlags flags) override;
   void handle_keyframe_request(TimePoint now, webrtc::SourceId track) override;

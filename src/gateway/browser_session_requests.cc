@@ -259,6 +259,16 @@ void BrowserSession::handle_request(const HeartbeatRequest& /*request*/) {
   if (state_ == State::kStandby) send_heartbeat();
 }
 
+void BrowserSession::handle_request(const DataRequest& request) {
+  require_state({State::kActive});
+  for (const auto& [member_id, id] : request.received_ids)
+    client_->core.confirm_data(member_id, id);
+  for (const auto& [id, payload, options] : request.messages) {
+    const ErrorCode error = client_->core.send_data(now_, as_bytes(payload), options, id).error;
+    if (error != ErrorCode::kOk && options.is_reliable) send_event(DataResultEvent{{id}, error});
+  }
+}
+
 void BrowserSession::handle_request(const LeaveRequest& request) {
   if (!client_ && request.resumption) resume_membership(*request.resumption, /*is_leave=*/true);
   if (!client_) return close_session();

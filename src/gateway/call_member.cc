@@ -193,6 +193,7 @@ void CallMember::report_participants() {
     ParticipantDescription& participant =
         participants.emplace_back(ParticipantDescription{id, member.identity});
     if (data != nullptr) participant.metadata = data->metadata();
+    participant.details = exchange_.find_details(id);
     if (can_receive) participant.tracks = remote_tracks_.describe_sources(id);
     const std::optional<client::PeerStatus> status = core_.find_peer_status(id);
     if (!can_receive || !status || status->has_current_tracks) continue;
@@ -404,6 +405,10 @@ void CallMember::on_track_event(TrackEvent event, const TrackInfo& track) {
 void CallMember::on_keyframe_request(uint8_t track_id) {
   const LocalTracks::Layer* layer = local_tracks_.find_layer(track_id);
   if (layer != nullptr) connection_.request_keyframe(now_, layer->mid, layer->index);
+}
+
+void CallMember::on_data(const DataMessage& message) {
+  if (message.is_reliable || !handler_.is_backlogged()) handler_.send_event(DataEvent{message});
 }
 
 void CallMember::on_target_bit_rate(uint64_t bits_per_second) {

@@ -70,6 +70,10 @@ class CallMember final : private Listener, private VideoScheduler::Receiver {
   void on_track_event(TrackEvent event, const TrackInfo& track) override;
   void on_keyframe_request(uint8_t track_id) override;
   void on_target_bit_rate(uint64_t bits_per_second) override;
+  void on_data(const DataMessage& message) override;
+  void on_data_result(const DataResult& result) override {
+    handler_.send_event(DataResultEvent{result});
+  }
   void deliver_video(TimePoint now, const rtp::SourcePacket& packet, bool is_shed) override;
   void deliver_gap(const Gap& gap) override;
 

@@ -12,22 +12,58 @@ constexpr Duration kPollInterval = 100ms;
 }  // namespace
 
 struct DtlsServer::State {
-  const webrtc::DtlsContext& context;
+  Result run_step(const Step& step) {
+    Result result;
+    try {
+      if (!endpoint) {
+        const auto store_datagram = [this](ByteView datagram) {
+          datagrams.emplace_back(datagram.begin(), datagram.end());
+        };
+        endpoint.emplace(*context, store_datagram, webrtc::DtlsRole::kServer);
+      }
+      result.keys = step(*endpoint);
+      result.data = endpoint->take_data();
+    } catch (const webrtc::DtlsError& error) {
+      result.error = error.what();
+    }
+    result.datagrams = std::exchange(datagrams, {});
+    return result;
+  }
+
+  std::shared_ptr<const webrtc::DtlsContext> context;
   const std::function<void(TimePoint now, const Result&)> handle_result;
-  // Only the worker uses these two.
+  // Only the media thread uses these two.
+  size_t pending_step_count = 0;
+  bool is_complete = false;
+  // The worker owns these two while a step is pending.
   std::optional<webrtc::DtlsEndpoint> endpoint;
   std::vector<Bytes> datagrams;
 };
 
-DtlsServer::DtlsServer(const webrtc::DtlsContext& context, JobQueue& jobs,
+DtlsServer::DtlsServer(std::shared_ptr<const webrtc::DtlsContext> context, JobQueue& jobs,
                        std::function<void(TimePoint now, const Result&)> handle_result)
-    : jobs_(jobs), state_(new State{context, std::move(handle_result)}) {}
+    : jobs_(jobs), state_(new State{std::move(context), std::move(handle_result)}) {}
 
-void DtlsServer::handle_datagram(ByteView datagram, const std::string& expected_fingerprint) {
+bool DtlsServer::set_context(std::shared_ptr<const webrtc::DtlsContext> context) {
+  if (poll_time_ != kNever) return false;
+  state_->context = std::move(context);
+  return true;
+}
+
+void DtlsServer::send_data(TimePoint now, ByteView data) {
+  if (!state_->is_complete || jobs_.get_pending_count() >= kMaxPendingStepCount) return;
+  start_step(now, [bytes = Bytes(data.begin(), data.end())](webrtc::DtlsEndpoint& endpoint) {
+    endpoint.send_data(bytes);
+    return std::nullopt;
+  });
+}
+
+void DtlsServer::handle_datagram(TimePoint now, ByteView datagram,
+                                 const std::string& expected_fingerprint) {
   if (jobs_.get_pending_count() >= kMaxPendingStepCount) return;
   poll_time_ = {};
-  post_step([expected_fingerprint,
-             bytes = Bytes(datagram.begin(), datagram.end())](webrtc::DtlsEndpoint& endpoint) {
+  start_step(now, [expected_fingerprint, bytes = Bytes(datagram.begin(), datagram.end())](
+                      webrtc::DtlsEndpoint& endpoint) {
     return endpoint.handle_datagram(bytes, expected_fingerprint);
   });
 }
@@ -36,30 +72,22 @@ void DtlsServer::handle_timeout(TimePoint now) {
   if (now < poll_time_) return;
   poll_time_ = now + kPollInterval;
   if (jobs_.get_pending_count() > 0) return;
-  post_step([](webrtc::DtlsEndpoint& endpoint) {
+  start_step(now, [](webrtc::DtlsEndpoint& endpoint) {
     endpoint.handle_timeout();
     return std::nullopt;
   });
 }
 
-void DtlsServer::post_step(
-    std::function<std::optional<webrtc::SrtpKeys>(webrtc::DtlsEndpoint&)> step) {
+void DtlsServer::start_step(TimePoint now, Step step) {
+  if (state_->is_complete && state_->pending_step_count == 0)
+    return state_->handle_result(now, state_->run_step(step));
+  ++state_->pending_step_count;
   jobs_.post_job([state = state_, step = std::move(step)] {
-    Result result;
-    try {
-      if (!state->endpoint) {
-        const auto store_datagram = [&datagrams = state->datagrams](ByteView datagram) {
-          datagrams.emplace_back(datagram.begin(), datagram.end());
-        };
-        state->endpoint.emplace(state->context, store_datagram, webrtc::DtlsRole::kServer);
-      }
-      result.keys = step(*state->endpoint);
-    } catch (const webrtc::DtlsError& error) {
-      result.error = error.what();
-    }
-    result.datagrams = std::exchange(state->datagrams, {});
-    return
-        [state, result = std::move(result)](TimePoint now) { state->handle_result(now, result); };
+    return [state, result = state->run_step(step)](TimePoint result_time) {
+      --state->pending_step_count;
+      state->is_complete |= result.keys.has_value();
+      state->handle_result(result_time, result);
+    };
   });
 }
 

@@ -5,7 +5,7 @@
 
 namespace listcast::gateway {
 
-// The DTLS server of one connection. Its steps run on the handshake worker.
+// The DTLS server of one connection. The steps of its handshake run on the handshake worker.
 class DtlsServer {
  public:
   // The outcome of one step.
@@ -16,21 +16,30 @@ class DtlsServer {
     std::optional<webrtc::SrtpKeys> keys;
     // Present if the handshake has failed.
     std::optional<std::string> error;
+    // The records of application data from the browser.
+    std::vector<Bytes> data;
   };
 
   // `handle_result` runs on the media thread while `jobs` exists.
-  DtlsServer(const webrtc::DtlsContext& context, JobQueue& jobs,
+  DtlsServer(std::shared_ptr<const webrtc::DtlsContext> context, JobQueue& jobs,
              std::function<void(TimePoint now, const Result&)> handle_result);
 
+  // Replaces the certificate. Returns false if the handshake has already begun.
+  bool set_context(std::shared_ptr<const webrtc::DtlsContext> context);
+  // Sends one record of application data, unless the handshake is incomplete.
+  void send_data(TimePoint now, ByteView data);
   // Drops `datagram` if too many wait. The browser repeats its flight.
-  void handle_datagram(ByteView datagram, const std::string& expected_fingerprint);
+  void handle_datagram(TimePoint now, ByteView datagram, const std::string& expected_fingerprint);
   // Repeats an unanswered flight. Call it about every 100 ms until the handshake is complete.
   void handle_timeout(TimePoint now);
 
  private:
   struct State;
 
-  void post_step(std::function<std::optional<webrtc::SrtpKeys>(webrtc::DtlsEndpoint&)> step);
+  using Step = std::function<std::optional<webrtc::SrtpKeys>(webrtc::DtlsEndpoint&)>;
+
+  // After the handshake, it runs `step` at once unless the worker still has earlier ones.
+  void start_step(TimePoint now, Step step);
 
   JobQueue& jobs_;
   const std::shared_ptr<State> state_;

@@ -1,5 +1,6 @@
 #include "gateway/json_requests.h"
 
+#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
@@ -15,6 +16,7 @@ using Type = json::value_t;
 
 // With every character escaped, they still fit a WebSocket message.
 constexpr size_t kMaxMessagesPerState = 16;
+constexpr size_t kMaxMessagesPerDataRequest = 256;
 // Keys, values and brackets of a message from a connection that has proved no membership.
 constexpr size_t kMaxUnauthorizedElementCount = 128;
 constexpr size_t kMaxCancellationBytes = 256;
@@ -162,6 +164,25 @@ json parse_message(std::string_view text, std::string& type,
   return message;
 }
 
+DataRequest read_data(const json& message) {
+  DataRequest request;
+  for (const json& entry : get_list(message, "messages", kMaxMessagesPerDataRequest)) {
+    const std::set<std::string> recipients =
+        read_set<std::string>(entry, "recipients", kMaxDataRecipientCount);
+    OutgoingData& data =
+        request.messages.emplace_back(OutgoingData{read_integer<uint64_t>(entry, "id", 0)});
+    data.options = {read_limited_text(entry, "topic", kMaxDataTopicBytes),
+                    {recipients.begin(), recipients.end()},
+                    data.id != 0};
+    if (!absl::Base64Unescape(read_text(entry, "payload"), &data.payload))
+      throw SignalingError("invalid_message", "expected a field \"payload\" in base64");
+  }
+  for (const json& entry : get_list(message, "confirmations", kMaxCallSize))
+    request.received_ids[read_integer<uint32_t>(entry, "member_id")] =
+        read_integer<uint64_t>(entry, "id");
+  return request;
+}
+
 Request read_request(json message, const std::string& type) {
   if (type == "join") return read_join(message);
   if (type == "join_confirmation") return JoinConfirmationRequest{};
@@ -177,6 +198,7 @@ Request read_request(json message, const std::string& type) {
   }
   if (type == "answer_applied") return AnswerAppliedRequest{};
   if (type == "state") return read_state(message);
+  if (type == "data") return read_data(message);
   if (type == "heartbeat") return HeartbeatRequest{};
   if (type == "leave")
     return message.contains("record") ? LeaveRequest{read_resumption(message)} : LeaveRequest{};
@@ -197,7 +219,7 @@ Request parse_unauthorized_request(std::string_view text, std::string& type) {
                          fmt::format("expected join or resume first, of at most {} JSON elements",
                                      kMaxUnauthorizedElementCount));
   });
-  if (type == "offer" || type == "state")
+  if (type == "offer" || type == "state" || type == "data")
     throw SignalingError("invalid_message", "expected join or resume first");
   return read_request(std::move(message), type);
 }

@@ -1,5 +1,6 @@
 #include "gateway/json_signaling.h"
 
+#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
@@ -184,6 +185,37 @@ json describe(const PartitionedEvent& event) {
           {"member_count", event.member_count}};
 }
 
+json describe(const DataEvent& event) {
+  const DataMessage& message = event.message;
+  return {{"type", "data"},
+          {"member_id", message.sender_id},
+          {"identity", message.sender_identity},
+          {"id", message.is_reliable ? message.message_id : 0},
+          {"topic", message.topic},
+          {"payload", absl::Base64Escape(std::string(as_text(message.payload)))}};
+}
+
+json describe(const DataResultEvent& event) {
+  json message = {{"type", "data_result"},
+                  {"id", event.result.message_id},
+                  {"unconfirmed", event.result.unconfirmed_recipients}};
+  if (event.error != ErrorCode::kOk) message["error"] = to_string(event.error);
+  return message;
+}
+
+// This protocol has no message for these.
+std::string format_content(const RequestResultEvent& /*event*/) {
+  return "";
+}
+
+std::string format_content(const ConnectedEvent& /*event*/) {
+  return "";
+}
+
+std::string format_content(const TransportDataEvent& /*event*/) {
+  return "";
+}
+
 std::string format_content(const auto& event) {
   return http::serialize_json(describe(event));
 }
@@ -239,7 +271,8 @@ bool JsonSignaling::concerns_pending_join(std::string_view message) const {
 }
 
 void JsonSignaling::handle_event(TimePoint /*now*/, const Event& event) {
-  get_websocket().send_text(format_event(event));
+  std::string message = format_event(event);
+  if (!message.empty()) get_websocket().send_text(std::move(message));
 }
 
 }  // namespace listcast::gateway

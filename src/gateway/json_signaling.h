@@ -5,7 +5,7 @@
 
 namespace listcast::gateway {
 
-// Returns `event` as a message of Listcast's own protocol.
+// Returns `event` as a message of Listcast's own protocol, or an empty string if it has none.
 std::string format_event(const Event& event);
 
 // Returns the unverified name of the call that a connection's first message concerns, or nothing if

@@ -76,6 +76,7 @@ MemberClient::MemberClient(CoreResources& resources, const std::string& token, u
             .exchanges_peer_data = true,
             .gateway_credential = telemetry::make_gateway_credential(
                 resources.config->keys.gateway.front(), resources.config->node.name),
+            .confirms_data = true,
             .shared_port = call_->shared_port_,
             .wake_driver = [&timer] { timer.wake(); }},
            *call_->port_, resources.random),

@@ -13,7 +13,7 @@ constexpr size_t kMaxPendingNegotiationCount = 8;
 MediaConnection::MediaConnection(TimePoint now, CoreResources& resources, Handler& handler)
     : handler_(handler),
       jobs_(resources.host.create_job_queue()),
-      dtls_(*resources.dtls, *jobs_, std::bind_front(&MediaConnection::handle_dtls_result, this)),
+      dtls_(resources.dtls, *jobs_, std::bind_front(&MediaConnection::handle_dtls_result, this)),
       ice_(now, resources.ice, resources.random, *this),
       connection_(
           {resources.config->node.media_address.advertised, ice_.get_username_fragment(),
@@ -30,7 +30,10 @@ MediaConnection::MediaConnection(TimePoint now, CoreResources& resources, Handle
 void MediaConnection::handle_offer(const OfferMessage& message) {
   post_negotiation_job([this, message]() -> JobQueue::Task {
     try {
-      return [this, request = message.parse()](TimePoint now) { apply_offer(now, request); };
+      return [this, request = message.parse(), complete = message.complete](TimePoint now) mutable {
+        if (complete) complete(now, request);
+        apply_offer(now, request);
+      };
     } catch (const std::exception&) {
       return [error = std::current_exception()](TimePoint) { std::rethrow_exception(error); };
     }
@@ -70,6 +73,8 @@ void MediaConnection::post_negotiation_job(JobQueue::Job job) {
 
 void MediaConnection::apply_offer(TimePoint now, const OfferRequest& request) {
   LocalTracks::check_publications(request.publications);
+  if (request.dtls && dtls_.set_context(request.dtls))
+    connection_.set_local_fingerprint(request.dtls->get_fingerprint());
   std::set<std::string> published_mids;
   for (const auto& [mid, publication] : request.publications) published_mids.insert(mid);
   std::string answer = connection_.apply_offer(request.offer, published_mids, request.subscriptions,
@@ -81,7 +86,7 @@ void MediaConnection::apply_offer(TimePoint now, const OfferRequest& request) {
 bool MediaConnection::handle_datagram(TimePoint now, TimePoint arrival_time, ByteView datagram) {
   if (is_closed_) return false;
   if (webrtc::is_dtls(datagram)) {
-    dtls_.handle_datagram(datagram, connection_.get_remote_fingerprint());
+    dtls_.handle_datagram(now, datagram, connection_.get_remote_fingerprint());
     return false;
   }
   bool is_authentic = false;
@@ -95,6 +100,7 @@ void MediaConnection::handle_dtls_result(TimePoint now, const DtlsServer::Result
   handler_.run_guarded(now, [&] {
     for (const Bytes& datagram : result.datagrams) ice_.send_batch(datagram, datagram.size());
     if (result.error) return handler_.send_error({"dtls_failed", *result.error}, "", true);
+    for (const Bytes& data : result.data) handler_.handle_transport_data(data);
     if (!result.keys) return;
     connection_.set_keys(*result.keys);
     handler_.handle_connected(now);

@@ -25,6 +25,8 @@ class MediaConnection final : private IceServer::Session::Handler {
     virtual void handle_answer(TimePoint now, const AnswerEvent& answer) = 0;
     // The DTLS handshake has completed.
     virtual void handle_connected(TimePoint now) = 0;
+    // Takes a record of DTLS application data.
+    virtual void handle_transport_data(ByteView data) = 0;
     virtual void send_error(const SignalingError& error, std::string_view request_type,
                             bool is_fatal) = 0;
   };
@@ -35,6 +37,8 @@ class MediaConnection final : private IceServer::Session::Handler {
   void handle_offer(const OfferMessage& message);
   // The browser has applied the answer to its latest offer.
   void confirm_answer();
+  // Sends a record of DTLS application data.
+  void send_data(TimePoint now, ByteView data) { dtls_.send_data(now, data); }
   // The urgency of its offers and handshake steps.
   void set_request_class(RequestClass request_class) { jobs_->set_request_class(request_class); }
   // It ignores all but ICE checks from now on.

@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/bytes.h"
 #include "cluster/cluster_config.h"
 #include "listcast/types.h"
 
@@ -120,6 +121,8 @@ struct ParticipantDescription {
   std::vector<SourceDescription> tracks;
   // Whether `tracks` are those of a resumption record, which the member has yet to confirm.
   bool has_outdated_tracks = false;
+  // The member's StateRequest::details, or empty. Absent until the member has answered.
+  std::optional<std::string> details;
 
   bool operator==(const ParticipantDescription&) const = default;
 };
@@ -216,11 +219,36 @@ struct PartitionedEvent {
   size_t member_count = 0;
 };
 
+// With ClientCore::confirm_data, the session confirms a reliable one once the browser has it.
+struct DataEvent {
+  const DataMessage& message;
+};
+
+struct DataResultEvent {
+  const DataResult& result;
+  // Other than kOk if a DataRequest's message was refused.
+  ErrorCode error = ErrorCode::kOk;
+};
+
+// Of a request that the session has made of its core.
+struct RequestResultEvent {
+  const RequestResult& result;
+};
+
+// The DTLS handshake has completed.
+struct ConnectedEvent {};
+
+// A record of DTLS application data.
+struct TransportDataEvent {
+  ByteView packet;
+};
+
 using Event =
     std::variant<GatewaysEvent, JoinedEvent, RedirectEvent, ConfirmJoinEvent, ProbeResultEvent,
                  StandbyReadyEvent, LeftEvent, AnswerEvent, ResumptionEvent, HeartbeatEvent,
                  ErrorEvent, StateAppliedEvent, GrantsEvent, ParticipantsEvent, SpeakersEvent,
                  LayerDemandEvent, ReceiptsEvent, MessagesEvent, QualityEvent, TokenResultEvent,
-                 ReachableEvent, PartitionedEvent>;
+                 ReachableEvent, PartitionedEvent, DataEvent, DataResultEvent, RequestResultEvent,
+                 ConnectedEvent, TransportDataEvent>;
 
 }  // namespace listcast::gateway

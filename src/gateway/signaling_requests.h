@@ -8,10 +8,16 @@
 #include "gateway/signaling_error.h"
 #include "webrtc/peer_connection.h"
 
+namespace listcast::webrtc {
+class DtlsContext;
+}
+
 namespace listcast::gateway {
 
 inline constexpr size_t kMaxMessageBytes = 1000;
 inline constexpr size_t kMaxMetadataBytes = 512;
+// Of StateRequest::details. A browser with details has no metadata and sends no chat.
+inline constexpr size_t kMaxDetailsBytes = 1900;
 
 struct JoinRequest {
   std::string token;
@@ -63,12 +69,16 @@ struct OfferRequest {
   Publications publications;
   std::map<webrtc::SourceId, std::string> subscriptions;
   webrtc::SubscriptionOptions options;
+  // Replaces the gateway's certificate. Only a session's first offer may have it.
+  std::shared_ptr<const webrtc::DtlsContext> dtls;
 };
 
 // An offer that has yet to be parsed, which takes too long for a media thread.
 struct OfferMessage {
   // Runs on another thread. Throws SignalingError or webrtc::SdpError.
   std::function<OfferRequest()> parse;
+  // Optional. Runs on the media thread, just before the result of `parse` is applied.
+  std::function<void(TimePoint now, OfferRequest& request)> complete;
 };
 
 struct AnswerAppliedRequest {};
@@ -99,6 +109,21 @@ struct StateRequest {
   SourceFilter source_filter;
   std::map<uint32_t, MemberState> members;  // By member id
   std::vector<OutgoingMessage> messages;
+  // For the signaling sessions of the other browsers. See ParticipantDescription::details.
+  std::string details;
+};
+
+struct OutgoingData {
+  // Of a reliable message. See ClientCore::send_data.
+  uint64_t id = 0;
+  std::string payload;
+  DataOptions options;
+};
+
+struct DataRequest {
+  std::vector<OutgoingData> messages;
+  // The newest reliable message that the browser has, by its sender's member id.
+  std::map<uint32_t, uint64_t> received_ids;
 };
 
 struct HeartbeatRequest {};
@@ -110,13 +135,13 @@ struct LeaveRequest {
 
 using Request = std::variant<JoinRequest, JoinConfirmationRequest, CancelJoinRequest, ProbeRequest,
                              StandbyRequest, ResumeRequest, OfferMessage, AnswerAppliedRequest,
-                             StateRequest, HeartbeatRequest, LeaveRequest>;
+                             StateRequest, HeartbeatRequest, DataRequest, LeaveRequest>;
 
 // Returns the name by which an ErrorEvent refers to `request`.
 inline std::string_view get_request_type(const Request& request) {
   constexpr std::array<std::string_view, std::variant_size_v<Request>> kTypes{
       "join",  "join_confirmation", "cancel_join", "probe",     "standby", "resume",
-      "offer", "answer_applied",    "state",       "heartbeat", "leave"};
+      "offer", "answer_applied",    "state",       "heartbeat", "data",    "leave"};
   return kTypes[request.index()];
 }
 

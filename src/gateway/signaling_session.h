@@ -7,12 +7,28 @@
 #include "gateway/signaling_requests.h"
 #include "http/websocket.h"
 
+namespace listcast::client {
+class ClientCore;
+}
+
 namespace listcast::gateway {
+
+class MediaConnection;
 
 // Translates between one signaling protocol on one WebSocket, and typed requests and events. The
 // gateway limits the rate of messages, and closes the WebSocket. Sans-I/O, on one media thread.
 class SignalingSession {
  public:
+  // For what needs an immediate result, which no request has.
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    // Not null from the JoinedEvent until the last event or message.
+    virtual client::ClientCore* find_core() = 0;
+    virtual MediaConnection& get_media_connection() = 0;
+    virtual WallTime get_wall_time() const = 0;
+  };
+
   explicit SignalingSession(std::shared_ptr<http::WebSocket> websocket)
       : websocket_(std::move(websocket)) {}
   virtual ~SignalingSession() = default;
@@ -29,6 +45,7 @@ class SignalingSession {
   // The peer has closed the WebSocket. The membership stays unless this adds a LeaveRequest.
   virtual void handle_close(TimePoint /*now*/) {}
 
+  void set_owner(Owner& owner) { owner_ = &owner; }
   http::WebSocket& get_websocket() const { return *websocket_; }
   bool has_requests() const { return !requests_.empty(); }
   // Requires has_requests.
@@ -39,6 +56,8 @@ class SignalingSession {
   }
 
  protected:
+  // Not for the constructor.
+  Owner& get_owner() const { return *owner_; }
   // The constructor and each function above may call it. The gateway handles the requests in order
   // after that function has returned. An offer or a state is valid only after the JoinedEvent.
   void add_request(Request request) { requests_.push_back(std::move(request)); }
@@ -46,6 +65,7 @@ class SignalingSession {
  private:
   const std::shared_ptr<http::WebSocket> websocket_;
   std::list<Request> requests_;
+  Owner* owner_ = nullptr;
 };
 
 }  // namespace listcast::gateway

@@ -32,15 +32,17 @@ void parse_target(std::string_view target, RequestHeader& header) {
 
 }  // namespace
 
-RequestHeader parse_request_header(std::string_view text) {
-  if (std::min(text.find("\r\n"), text.size()) > kMaxRequestLineBytes) {
-    throw HttpError(414, fmt::format("the request line exceeds {} bytes", kMaxRequestLineBytes));
+RequestHeader parse_request_header(std::string_view text, bool may_be_long) {
+  const size_t max_size = may_be_long ? kMaxLongHeaderBytes : kMaxHeaderBytes;
+  const size_t max_line_size = may_be_long ? kMaxLongHeaderBytes : kMaxRequestLineBytes;
+  if (std::min(text.find("\r\n"), text.size()) > max_line_size) {
+    throw HttpError(414, fmt::format("the request line exceeds {} bytes", max_line_size));
   }
-  if (!text.ends_with(kHeaderTerminator) || text.size() > kMaxHeaderBytes) {
-    throw HttpError(431, fmt::format("the request header exceeds {} bytes", kMaxHeaderBytes));
+  if (!text.ends_with(kHeaderTerminator) || text.size() > max_size) {
+    throw HttpError(431, fmt::format("the request header exceeds {} bytes", max_size));
   }
   beast::http::request_parser<beast::http::empty_body> parser;
-  parser.header_limit(kMaxHeaderBytes);
+  parser.header_limit(max_size);
   parser.body_limit(kMaxRequestBodyBytes);
   boost::system::error_code error;
   parser.put(boost::asio::buffer(text), error);
@@ -78,7 +80,7 @@ std::string serialize_response(const RequestHeader& header, const HttpResponse& 
       "X-Content-Type-Options: nosniff\r\n"
       "Content-Security-Policy: default-src 'self'; img-src 'self' data:; frame-ancestors "
       "'none'{}\r\n"
-      "{}{}\r\n{}",
+      "{}{}{}\r\n{}",
       response.status,
       std::string_view(beast::http::obsolete_reason(beast::http::int_to_status(response.status))),
       response.content_type, response.body.size(), header.is_keep_alive ? "keep-alive" : "close",
@@ -86,6 +88,7 @@ std::string serialize_response(const RequestHeader& header, const HttpResponse& 
           ? "; connect-src 'self' ws: wss: http: https:; worker-src blob:"
           : "",
       response.allows_cross_origin_fetch ? "Cross-Origin-Resource-Policy: cross-origin\r\n" : "",
+      response.allows_any_origin ? "Access-Control-Allow-Origin: *\r\n" : "",
       challenge.empty() ? "" : "WWW-Authenticate: " + challenge + "\r\n",
       header.method == "HEAD" ? std::string_view() : response.body);
 }

@@ -70,6 +70,8 @@ struct HttpResponse {
   bool allows_cross_origin_fetch = false;
   // The WWW-Authenticate field. A 401 without one offers Bearer.
   std::string challenge;
+  // Whether the pages of every origin may read it.
+  bool allows_any_origin = false;
 };
 
 // Serializes `value`, replacing invalid UTF-8 instead of throwing.

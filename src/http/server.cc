@@ -48,12 +48,12 @@ HttpResponse make_error_response(const std::exception& error) {
 
 // Returns the size of the header, or of as much as is allowed of it. Returns 0 if the connection
 // ended or timed out first.
-awaitable<size_t> read_header(Connection& connection) {
+awaitable<size_t> read_header(Connection& connection, size_t max_size) {
   ErrorCode error;
   const size_t size = co_await asio::async_read_until(
-      connection.stream, asio::dynamic_buffer(connection.input, kMaxHeaderBytes), kHeaderTerminator,
+      connection.stream, asio::dynamic_buffer(connection.input, max_size), kHeaderTerminator,
       asio::redirect_error(use_awaitable, error));
-  co_return error == asio::error::not_found ? kMaxHeaderBytes : size;
+  co_return error == asio::error::not_found ? max_size : size;
 }
 
 awaitable<std::string> read_body(Connection& connection, size_t size) {
@@ -163,12 +163,17 @@ class Server::Implementation {
 
   // Returns whether another request may follow.
   awaitable<bool> serve_request(const std::shared_ptr<Connection>& connection) {
-    const size_t header_size = co_await read_header(*connection);
+    size_t header_size = co_await read_header(*connection, kMaxHeaderBytes);
+    const bool may_be_long = !options_.long_target_prefix.empty() &&
+                             connection->input.starts_with("GET " + options_.long_target_prefix);
+    if (may_be_long && header_size == kMaxHeaderBytes)
+      header_size = co_await read_header(*connection, kMaxLongHeaderBytes);
     if (header_size == 0) co_return false;
     RequestHeader header;
     HttpResponse response;
     try {
-      header = parse_request_header(std::string_view(connection->input).substr(0, header_size));
+      header = parse_request_header(std::string_view(connection->input).substr(0, header_size),
+                                    may_be_long);
       connection->input.erase(0, header_size);
       header.request.peer_host = connection->stream.get_peer_host();
       RouteEntry& entry = router.match_request(header);
@@ -234,6 +239,9 @@ class Server::Implementation {
                          !Connection::close_unauthorized_connection(websockets_))) {
       throw HttpError(503, fmt::format("{} WebSockets are already open", websockets_.size()));
     }
+    // A request can be a join. After a pause of this process, its client may have joined elsewhere.
+    if (connection->stream.has_peer_closed())
+      throw HttpError(408, "the client has closed the connection");
     connection->join_list(websockets_);
     connection->expect_input();
     start_websocket_session(connection, header.request, handler, options_.websocket_idle_timeout);

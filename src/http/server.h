@@ -33,6 +33,8 @@ struct ServerOptions {
   size_t max_websocket_count = 4096;
   // A WebSocket is pinged after half of this silence, and closed after all of it.
   std::chrono::milliseconds websocket_idle_timeout{30'000};
+  // A GET request whose target starts with it may have a header of kMaxLongHeaderBytes.
+  std::string long_target_prefix;
 };
 
 // Selects the requests of one handler. The first matching route wins.

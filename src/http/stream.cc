@@ -1,6 +1,7 @@
 #include "http/stream.h"
 
 #include <fmt/format.h>
+#include <poll.h>
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
@@ -130,6 +131,11 @@ Executor Stream::get_executor() {
 std::string Stream::get_peer_host() {
   ErrorCode ignored_error;
   return layers_->tcp.socket().remote_endpoint(ignored_error).address().to_string();
+}
+
+bool Stream::has_peer_closed() {
+  pollfd request{layers_->tcp.socket().native_handle(), POLLRDHUP};
+  return poll(&request, 1, 0) > 0;
 }
 
 uint64_t Stream::read_received_size() const {

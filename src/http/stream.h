@@ -46,6 +46,8 @@ class Stream {
   executor_type get_executor();
   // Returns the peer's IP address, or an unspecified one after the connection has ended.
   std::string get_peer_host();
+  // Whether the peer's FIN has arrived, also behind unread data.
+  bool has_peer_closed();
   // Counts TLS overhead and unread input too.
   uint64_t read_received_size() const;
   std::chrono::microseconds read_min_round_trip_time() const;

@@ -56,6 +56,19 @@ class SendQueue final : public WebSocket {
 
   void close() override { leave_open_state(State::kClosing); }
 
+  void set_close_reason(std::string reason) override {
+    // A peer fails the connection on a truncated character.
+    size_t size = std::min(reason.size(), websocket::reason_string::static_capacity);
+    while (size > 0 && (reason[size] & 0xc0) == 0x80) --size;
+    const std::lock_guard lock(mutex_);
+    close_reason_ = reason.substr(0, size);
+  }
+
+  std::string get_close_reason() const {
+    const std::lock_guard lock(mutex_);
+    return close_reason_;
+  }
+
   void mark_authorized() override { *is_authorized_ = true; }
 
   void leave_open_state(State state) {
@@ -93,6 +106,7 @@ class SendQueue final : public WebSocket {
   const std::shared_ptr<std::atomic<bool>> is_authorized_;
   std::atomic<std::chrono::microseconds> initial_round_trip_time_{};
   std::deque<Message> messages_;
+  std::string close_reason_;
   size_t size_ = 0;
   State state_ = State::kOpen;
 };
@@ -203,7 +217,8 @@ class Session : public std::enable_shared_from_this<Session> {
       websocket_.async_write(asio::buffer(output_.data),
                              std::bind_front(&Session::handle_write, shared_from_this()));
     } else if (state != SendQueue::State::kOpen && websocket_.is_open()) {
-      websocket_.async_close(get_close_code(state), [self = shared_from_this()](ErrorCode) {});
+      websocket_.async_close({get_close_code(state), queue_->get_close_reason()},
+                             [self = shared_from_this()](ErrorCode) {});
     } else {
       is_writing_ = false;
     }

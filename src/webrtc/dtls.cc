@@ -131,9 +131,10 @@ std::optional<SrtpKeys> DtlsEndpoint::handle_datagram(ByteView datagram,
   BIO_reset(SSL_get_rbio(connection));
   BIO_write(SSL_get_rbio(connection), datagram.data(), static_cast<int>(datagram.size()));
   if (is_complete_) {
-    // Answers a repeated last flight. There is no application data.
-    std::array<uint8_t, kMaxDatagramSize> buffer;
-    SSL_read(connection, buffer.data(), buffer.size());
+    // It also answers a repeated last flight.
+    std::array<uint8_t, SSL3_RT_MAX_PLAIN_LENGTH> buffer;
+    for (size_t size = 0; SSL_read_ex(connection, buffer.data(), buffer.size(), &size) == 1;)
+      received_data_.emplace_back(buffer.begin(), buffer.begin() + size);
     return std::nullopt;
   }
   const int result = SSL_do_handshake(connection);
@@ -144,6 +145,11 @@ std::optional<SrtpKeys> DtlsEndpoint::handle_datagram(ByteView datagram,
     throw DtlsError("the DTLS certificate does not have the offer's fingerprint");
   }
   return export_keys(connection);
+}
+
+void DtlsEndpoint::send_data(ByteView data) {
+  // It fails only after the peer has closed the connection.
+  SSL_write(connection_.get(), data.data(), static_cast<int>(data.size()));
 }
 
 void DtlsEndpoint::handle_timeout() {

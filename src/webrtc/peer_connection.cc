@@ -53,6 +53,8 @@ std::string PeerConnection::apply_offer(const Offer& offer,
   }
   remote_fingerprint_ = offer.fingerprint;
   extension_ids_ = offer.extension_ids;
+  last_send_ssrc_ = std::max(last_send_ssrc_, options.highest_used_ssrc);
+  for (const auto& [ssrc, mid, rid] : options.simulcast_streams) stream_names_[ssrc] = {mid, rid};
   update_receivers(offer, published_mids);
   update_senders(offer, subscriptions, options);
   remove_ended_streams(offer);
@@ -66,7 +68,26 @@ std::string PeerConnection::apply_offer(const Offer& offer,
     get_answer(sender.mid) = {.send_ssrc = sender.stream->get_ssrc(),
                               .stream_id = sender.stream_id};
   }
+  for (const auto& [source, ids] : options.media_stream_ids) {
+    SectionAnswer& answer = get_answer(subscriptions.at(source));
+    std::tie(answer.stream_id, answer.track_id) = ids;
+  }
+  for (size_t index = 0; index < answers.size() && options.accepts_data_channels; ++index) {
+    const MediaSection& section = offer.sections[index];
+    if (section.first_format == "webrtc-datachannel" && !section.is_stopped)
+      answers[index].max_message_size = kMaxDataBytes;
+  }
   return format_answer(offer, answers, local_transport_, ++answer_version_);
+}
+
+std::vector<SimulcastStream> PeerConnection::list_simulcast_streams() const {
+  std::vector<SimulcastStream> streams;
+  for (const auto& [ssrc, name] : stream_names_) {
+    if (!name.rid.empty() && receivers_.contains(name.mid))
+      streams.push_back({ssrc, name.mid, name.rid});
+  }
+  std::ranges::sort(streams);
+  return streams;
 }
 
 void PeerConnection::confirm_answer() {

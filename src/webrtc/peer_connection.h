@@ -23,11 +23,27 @@ struct SourceId {
   friend auto operator<=>(const SourceId&, const SourceId&) = default;
 };
 
+// Only the first packets of a simulcast layer name it.
+struct SimulcastStream {
+  uint32_t ssrc = 0;
+  std::string mid;
+  std::string rid;
+
+  friend auto operator<=>(const SimulcastStream&, const SimulcastStream&) = default;
+};
+
 struct SubscriptionOptions {
   // A browser synchronizes a member's audio with only one of its videos, and not with these.
   std::set<SourceId> unsynchronized_sources;
   // Whether a lossy downlink without RED may get each audio frame twice.
   bool accepts_duplicates = true;
+  // The stream id and the track id in a source's msid, instead of the default ones.
+  std::map<SourceId, std::pair<std::string, std::string>> media_stream_ids;
+  bool accepts_data_channels = false;
+  // For a browser that continues its RTCPeerConnection with another gateway: what that has sent and
+  // received.
+  uint32_t highest_used_ssrc = 0;
+  std::vector<SimulcastStream> simulcast_streams;
 };
 
 // The sans-I/O counterpart of one browser's RTCPeerConnection, above ICE and DTLS. It exchanges the
@@ -63,6 +79,11 @@ class PeerConnection {
   void confirm_answer();
   // Of the offers. The DTLS handshake has to check it.
   const std::string& get_remote_fingerprint() const { return remote_fingerprint_; }
+  void set_local_fingerprint(std::string fingerprint) {
+    local_transport_.fingerprint = std::move(fingerprint);
+  }
+  // Sorted by SSRC.
+  std::vector<SimulcastStream> list_simulcast_streams() const;
   // The DTLS handshake has completed.
   void set_keys(const SrtpKeys& keys) { transport_.set_keys(keys); }
   bool is_connected() const { return transport_.is_connected(); }
@@ -151,7 +172,7 @@ class PeerConnection {
   void send_requests_and_reports();
   void send_transport_feedback();
 
-  const LocalTransport local_transport_;
+  LocalTransport local_transport_;
   Handler& handler_;
   Counters& counters_;
   SrtpTransport transport_;

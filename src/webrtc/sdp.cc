@@ -218,6 +218,7 @@ MediaSection read_section(const sdp_media_t& media, const ExtensionIds& session_
     throw SdpError(fmt::format("section {} has {} simulcast layers; the limit is {}", section.mid,
                                section.rids.size(), max_layer_count));
   }
+  for (const auto& value : list_values("msid")) section.track_id = value.second;
   for (const auto& value : list_values("ssrc")) {
     section.ssrcs.push_back(parse_number(value.first, "an SSRC", UINT32_MAX));
   }
@@ -259,8 +260,9 @@ std::string format_payload(const PayloadFormat& format, const MediaSection& sect
 std::string format_direction(const MediaSection& section, const SectionAnswer& answer) {
   if (answer.send_ssrc) {
     const uint32_t ssrc = *answer.send_ssrc;
-    std::string text = fmt::format("a=sendonly\r\na=msid:{0} track-{1}\r\na=ssrc:{1} cname:{0}\r\n",
-                                   answer.stream_id, ssrc);
+    std::string text = fmt::format(
+        "a=sendonly\r\na=msid:{0} {2}\r\na=ssrc:{1} cname:{0}\r\n", answer.stream_id, ssrc,
+        answer.track_id.empty() ? fmt::format("track-{}", ssrc) : answer.track_id);
     if (!section.formats.front().rtx_payload_type) return text;
     return text + fmt::format("a=ssrc:{2} cname:{0}\r\na=ssrc-group:FID {1} {2}\r\n",
                               answer.stream_id, ssrc, ssrc + 1);
@@ -273,6 +275,12 @@ std::string format_direction(const MediaSection& section, const SectionAnswer& a
 }
 
 std::string format_section(const MediaSection& section, const SectionAnswer& answer) {
+  if (answer.max_message_size != 0) {
+    return fmt::format(
+        "m=application 9 {} {}\r\nc=IN IP4 0.0.0.0\r\na=mid:{}\r\na=setup:passive\r\n"
+        "a=sctp-port:5000\r\na=max-message-size:{}\r\n",
+        section.protocol, section.first_format, section.mid, answer.max_message_size);
+  }
   std::vector<int> types;
   std::string attributes;
   for (const PayloadFormat& format : section.formats) {
@@ -357,7 +365,8 @@ std::string format_answer(const Offer& offer, std::span<const SectionAnswer> ans
     const MediaSection& section = offer.sections[index];
     // The first section carries the bundled transport, and Chromium refuses an answer that rejects
     // it. Without a supported format it is inactive instead.
-    if (section.formats.empty() && (section.is_stopped || !bundle.empty())) {
+    const bool is_used = !section.formats.empty() || answers[index].max_message_size != 0;
+    if (!is_used && (section.is_stopped || !bundle.empty())) {
       sections += fmt::format("m={} 0 {} {}\r\nc=IN IP4 0.0.0.0\r\na=mid:{}\r\na=inactive\r\n",
                               section.media, section.protocol, section.first_format, section.mid);
       continue;

@@ -47,6 +47,8 @@ struct MediaSection {
   // The simulcast layers, if any, in the order of the offer.
   std::vector<std::string> rids;
   std::vector<uint32_t> ssrcs;
+  // Of a section that sends: the second field of its msid, or empty.
+  std::string track_id;
   bool is_stopped = false;
   // The rtpmap and fmtp lines of `first_format`, or the sctp-port line.
   std::string first_format_attributes;
@@ -82,6 +84,10 @@ struct SectionAnswer {
   std::optional<uint32_t> send_ssrc;
   // The browser synchronizes the tracks of one stream.
   std::string stream_id;
+  // If empty, it is derived from the SSRC.
+  std::string track_id;
+  // Other than 0 accepts a section of data channels, with messages of this size.
+  size_t max_message_size = 0;
 };
 
 // `answers` has one element per section. `version` increases with each answer.

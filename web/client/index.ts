@@ -1,4 +1,5 @@
 export type { TextReceipt } from "./chat.js";
+export type { DataOptions, DataReceipt, ReceivedData } from "./data_messages.js";
 export type { LocalParticipant } from "./local_participant.js";
 export type { LocalTrackPublication, PublishOptions } from "./local_track.js";
 export type { MediaOptions as RoomOptions } from "./media_connection.js";

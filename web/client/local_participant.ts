@@ -1,4 +1,5 @@
 import type { TextReceipt } from "./chat.js";
+import type { DataOptions, DataReceipt } from "./data_messages.js";
 import { DeviceCapture } from "./device_capture.js";
 import type { CaptureFunction } from "./device_capture.js";
 import { LocalTrackPublication } from "./local_track.js";
@@ -10,6 +11,7 @@ import type { Grants, QualityReport } from "./protocol.js";
 /** @internal */
 export interface LocalParticipantHost extends LocalTrackHost {
   sendText(text: string): Promise<TextReceipt>;
+  sendData(payload: Uint8Array, options: DataOptions): Promise<DataReceipt>;
   handlePublicationChange(publication: LocalTrackPublication, isPublished: boolean): void;
   handleTrackReplacement(publication: LocalTrackPublication): void;
 }
@@ -141,6 +143,14 @@ export class LocalParticipant {
   sendText(text: string): Promise<TextReceipt> {
     this.checkPublishGrant();
     return this.host.sendText(checkText("text", text, LIMITS.messageBytes));
+  }
+
+  /**
+   * Sends a binary message of up to 16 KiB to members of any kind, also across reconnections. For a
+   * reliable one, the promise resolves when each recipient has confirmed it or cannot.
+   */
+  async sendData(payload: Uint8Array, options: DataOptions = {}): Promise<DataReceipt> {
+    return this.host.sendData(payload, options);
   }
 
   /** @internal */

@@ -83,6 +83,25 @@ export interface DesiredState {
   token_version?: number;
 }
 
+/** `id` is 0 for a lossy message, and `payload` is in base64. */
+export interface OutgoingData {
+  id: number;
+  topic: string;
+  recipients: string[];
+  payload: string;
+}
+
+export interface IncomingData extends Omit<OutgoingData, "recipients"> {
+  member_id: number;
+  identity: string;
+}
+
+export interface DataResult {
+  id: number;
+  unconfirmed: string[];
+  error?: string;
+}
+
 export type GatewayMessage =
   | {
       type: "joined";
@@ -108,6 +127,8 @@ export type GatewayMessage =
   | { type: "quality"; members: QualityReport[] }
   | { type: "messages"; messages: IncomingMessage[] }
   | { type: "receipts"; receipts: Receipt[] }
+  | ({ type: "data" } & IncomingData)
+  | ({ type: "data_result" } & DataResult)
   | { type: "resumption"; record: string }
   | { type: "error"; code: string; message: string; fatal: boolean; request?: string; retry_after_ms?: number };
 
@@ -137,6 +158,7 @@ export type BrowserMessage =
       accepts_duplicates: boolean;
     }
   | ({ type: "state"; version: number; messages: OutgoingMessage[] } & DesiredState)
+  | { type: "data"; messages: OutgoingData[]; confirmations: { member_id: number; id: number }[] }
   | { type: "answer_applied" | "heartbeat" | "join_confirmation" };
 
 /** The gateway's limits. */
@@ -144,6 +166,10 @@ export const LIMITS = {
   messageBytes: 1000,
   messagesPerState: 16,
   pendingMessages: 256,
+  dataBytes: 16384,
+  dataTopicBytes: 256,
+  dataRecipients: 64,
+  identityBytes: 128,
   metadataBytes: 512,
   tokenBytes: 4096,
   labelBytes: 64,

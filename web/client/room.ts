@@ -1,5 +1,7 @@
 import { Chat } from "./chat.js";
 import type { TextReceipt } from "./chat.js";
+import { DataMessages } from "./data_messages.js";
+import type { DataOptions, DataReceipt, ReceivedData } from "./data_messages.js";
 import { Emitter } from "./emitter.js";
 import type { GatewayConnection } from "./gateway_connection.js";
 import { GatewaySession } from "./gateway_session.js";
@@ -48,6 +50,7 @@ export interface RoomEvents {
   activeSpeakersChanged: [speakers: Participant[]];
   connectionQualityChanged: [report: QualityReport, participant: Participant];
   textReceived: [text: string, identity: string];
+  dataReceived: [message: ReceivedData];
   /** A refreshed token was refused, no media passes, or the gateway is isolated. The call continues. */
   error: [error: ListcastError];
 }
@@ -87,6 +90,7 @@ export class Room extends Emitter<RoomEvents> {
   readonly remoteParticipants = new Map<string, RemoteParticipant>();
   readonly localParticipant = new LocalParticipant({
     sendText: (text) => this.sendText(text),
+    sendData: (payload, options) => this.sendData(payload, options),
     findSender: (publication) => this.session?.active?.media.senders.get(publication)?.sender,
     handleStateChange: () => this.session?.synchronize(),
     handlePublicationChange: (publication, isPublished) => {
@@ -102,6 +106,9 @@ export class Room extends Emitter<RoomEvents> {
   private readonly leftSendersByCall = new Map<string, Set<string>>();
   private leftSenders = new Set<string>();
   private chat = new Chat();
+  private data = this.createDataMessages();
+  // The connection that has joined or resumed last.
+  private joinedConnection?: GatewayConnection;
   private receipts: Receipt[] = [];
   private rosterVersion = 0;
   private tokenRefreshes = new TokenRefreshes();
@@ -214,17 +221,29 @@ export class Room extends Emitter<RoomEvents> {
     };
   }
 
+  private requireSession(operation: string): GatewaySession {
+    if (this.session && this.state !== "connecting") return this.session;
+    throw new ListcastError(
+      "not_connected",
+      `${operation} needs a call, but the room is ${this.state}`,
+    );
+  }
+
+  private createDataMessages(): DataMessages {
+    return new DataMessages((message) => this.joinedConnection?.sendMessage(message) ?? false);
+  }
+
+  private sendData(payload: Uint8Array, options: DataOptions): Promise<DataReceipt> {
+    this.requireSession("sendData");
+    return this.data.addMessage(payload, options);
+  }
+
   private sendText(text: string): Promise<TextReceipt> {
-    if (!this.session || this.state === "connecting") {
-      throw new ListcastError(
-        "not_connected",
-        `sendText needs a call, but the room is ${this.state}`,
-      );
-    }
+    const session = this.requireSession("sendText");
     const receipt = this.chat.addText(text, [...this.remoteParticipants.values()]);
     // The gateway does not repeat that a member receives no texts.
     this.receipts.forEach((known) => this.chat.applyReceipt(known));
-    this.session.synchronize();
+    session.synchronize();
     return receipt;
   }
 
@@ -233,6 +252,9 @@ export class Room extends Emitter<RoomEvents> {
     this.session = undefined;
     this.localParticipant.stopPublishing();
     if (!session) return;
+    this.data.failMessages(reason);
+    this.data = this.createDataMessages();
+    this.joinedConnection = undefined;
     // A member that has only lost its media must not stay listed.
     const departure = session.leaveCall();
     this.departures.push(departure);
@@ -288,6 +310,8 @@ export class Room extends Emitter<RoomEvents> {
         this.gateway = message.gateway;
         this.localParticipant.identity = message.identity;
         this.localParticipant.memberId = message.member_id;
+        this.joinedConnection = connection;
+        this.data.restartConnection();
         return this.adoptReceivers(connection);
       case "answer":
         return this.adoptReceivers(connection);
@@ -319,6 +343,12 @@ export class Room extends Emitter<RoomEvents> {
             this.emit("textReceived", incoming.text, incoming.identity);
         }
         return this.session?.synchronize();
+      case "data": {
+        const received = this.data.acceptMessage(message);
+        return received && this.emit("dataReceived", received);
+      }
+      case "data_result":
+        return this.data.applyResult(message);
       case "receipts":
         this.receipts = message.receipts;
         return this.receipts.forEach((receipt) => this.chat.applyReceipt(receipt));
@@ -326,6 +356,9 @@ export class Room extends Emitter<RoomEvents> {
         this.tokenRefreshes.applyResult(message.token_version, message.accepted);
         return this.session?.synchronize();
       case "error":
+        // A gateway of release 0.5.0 does not know the type.
+        if (message.request === "data")
+          this.data.failMessages(new ListcastError(message.code, message.message));
         return this.emit("error", new ListcastError(message.code, message.message));
     }
   }

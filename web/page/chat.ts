@@ -1,6 +1,6 @@
 // The chat. A message of one's own says so until everyone has received it.
 import { ListcastError } from "../client/index.js";
-import type { Room } from "../client/index.js";
+import type { ReceivedData, Room } from "../client/index.js";
 import { createElement, getElement } from "./elements.js";
 import { getDisplayName } from "./invitation.js";
 import { showCallError, showNotice } from "./notices.js";
@@ -48,6 +48,17 @@ async function sendInput(room: Room): Promise<void> {
   }
 }
 
+/** Shows the chat of LiveKit's components, to which gateways translate this page's texts. */
+function addLiveKitMessage({ payload, topic, identity }: ReceivedData): void {
+  if (topic !== "lk-chat-topic") return;
+  try {
+    const { message } = JSON.parse(new TextDecoder().decode(payload)) as { message: unknown };
+    if (typeof message === "string") addMessage(message, identity);
+  } catch {
+    // Another application's use of the topic is no chat.
+  }
+}
+
 export function bindChat(room: Room): void {
   messages.onscroll = handleScroll;
   new ResizeObserver(updateScrollPosition).observe(messages);
@@ -55,6 +66,7 @@ export function bindChat(room: Room): void {
   room
     .on("connected", () => showNotice("chat", ""))
     .on("textReceived", (text: string, identity: string) => addMessage(text, identity))
+    .on("dataReceived", addLiveKitMessage)
     .on("disconnected", () => {
       messages.replaceChildren();
       followsEnd = true;

@@ -60,6 +60,9 @@ std::optional<webrtc::SrtpKeys> webrtc::DtlsEndpoint::handle_datagram(
   return connection.keys;
 }
 
+// No simulated browser has a data channel.
+void webrtc::DtlsEndpoint::send_data(ByteView /*data*/) {}
+
 void webrtc::DtlsEndpoint::handle_timeout() {
   SSL& connection = *connection_;
   if (is_complete_ || connection.is_server) return;

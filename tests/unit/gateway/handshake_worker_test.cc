@@ -39,7 +39,8 @@ class HandshakeWorkerTest : public ::testing::Test {
     run_until([&] { return results_.size() >= count; });
   }
 
-  const webrtc::DtlsContext context_;
+  const std::shared_ptr<const webrtc::DtlsContext> context_ =
+      std::make_shared<webrtc::DtlsContext>();
   io::EventLoop loop_;
   HandshakeWorker worker_{std::bind_front(&io::EventLoop::post, &loop_)};
   std::promise<void> release_;
@@ -135,12 +136,12 @@ class DtlsServerTest : public HandshakeWorkerTest {
     });
     webrtc::DtlsEndpoint client(
         context_,
-        [&](ByteView datagram) { server.handle_datagram(datagram, expected_fingerprint); },
+        [&](ByteView datagram) { server.handle_datagram({}, datagram, expected_fingerprint); },
         webrtc::DtlsRole::kClient);
     client.handle_timeout();
     run_until([&] {
       for (const Bytes& reply : std::exchange(replies, {})) {
-        if (auto keys = client.handle_datagram(reply, context_.get_fingerprint()))
+        if (auto keys = client.handle_datagram(reply, context_->get_fingerprint()))
           client_keys_ = keys;
       }
       server.handle_timeout(io::read_clock());
@@ -153,7 +154,7 @@ class DtlsServerTest : public HandshakeWorkerTest {
 };
 
 TEST_F(DtlsServerTest, RepeatsALostFlightAndAgreesOnTheKeys) {
-  run_handshake(context_.get_fingerprint(), 1);
+  run_handshake(context_->get_fingerprint(), 1);
   ASSERT_TRUE(server_result_.keys && client_keys_);
   EXPECT_EQ(server_result_.keys.value().inbound, client_keys_.value().outbound);
   EXPECT_EQ(server_result_.keys.value().outbound, client_keys_.value().inbound);
@@ -168,7 +169,7 @@ TEST_F(DtlsServerTest, RefusesACertificateWithAnotherFingerprint) {
 TEST_F(DtlsServerTest, BoundsTheDatagramsThatWait) {
   block_worker();
   DtlsServer server(context_, first_, [](TimePoint, const DtlsServer::Result&) {});
-  for (int index = 0; index < 1000; ++index) server.handle_datagram(Bytes(100, 22), "");
+  for (int index = 0; index < 1000; ++index) server.handle_datagram({}, Bytes(100, 22), "");
   EXPECT_EQ(worker_.count_waiting_jobs(RequestClass::kJoin), 16);
   release_.set_value();
 }

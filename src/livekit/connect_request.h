@@ -1,0 +1,30 @@
+// The HTTP request with which a LiveKit client opens its WebSocket.
+#pragma once
+
+#include <stdexcept>
+#include <string>
+
+#include "livekit/reconnection.pb.h"
+#include "livekit/signal.pb.h"
+
+namespace listcast::livekit {
+
+// Of a decompressed JoinRequest.
+inline constexpr size_t kMaxJoinRequestBytes = 128 * 1024;
+
+// The backend's JWT, and what gateways have appended to it.
+struct AccessToken {
+  std::string jwt;
+  // A resumption record, or empty.
+  std::string record;
+  state::ReconnectionState state;
+};
+
+// The result still reads as the JWT, with a longer signature.
+std::string format_access_token(const AccessToken& token);
+// Throws std::invalid_argument. It neither parses the JWT nor opens the record.
+AccessToken parse_access_token(const std::string& text);
+// Reads the query parameter `join_request`. Throws std::invalid_argument.
+proto::JoinRequest parse_join_request(std::string text);
+
+}  // namespace listcast::livekit
