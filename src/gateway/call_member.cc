@@ -335,6 +335,8 @@ void CallMember::on_request_completed(const RequestResult& result) {
     handler_.handle_left();
   } else if (result.kind == RequestKind::kRefreshToken && !is_unknown) {
     report_token_result(result);
+  } else if (result.kind == RequestKind::kUpdateProfile) {
+    handler_.send_event(RequestResultEvent{result});
   } else if (result.kind == RequestKind::kReadMembership) {
     reachability_.handle_request_result(now_, result);
   } else if (result.request_id == filter_request_ && !is_unknown) {

@@ -12,6 +12,7 @@
 #include "cluster/reload.h"
 #include "gateway/gateway_status.h"
 #include "gateway/leave_api.h"
+#include "gateway/livekit/livekit_api.h"
 #include "gateway/public_api.h"
 #include "gateway/sdk_service.h"
 #include "gateway/signaling_dispatcher.h"
@@ -54,6 +55,7 @@ class GatewayNode {
                                        [this](const http::HttpRequest&, const auto& websocket) {
                                          return dispatcher_.accept_json_websocket(websocket);
                                        });
+    add_livekit_routes(public_server_, dispatcher_, is_draining_);
     sdk_service_.add_routes(public_server_);
     add_leave_route(
         public_server_, [this] { return get_config(); },
@@ -103,7 +105,8 @@ class GatewayNode {
             .tls = options_.tls,
             .run_handshake_step = std::bind_front(&MediaThreadPool::post_tls_step, &threads_),
             .max_websocket_count = 2 * max_connection_count_ + 16 +
-                                   SdkService::get_max_websocket_count(options_.max_tunnel_count)};
+                                   SdkService::get_max_websocket_count(options_.max_tunnel_count),
+            .long_target_prefix = std::string(kLiveKitPathPrefix)};
   }
 
   admin::AdminServerOptions make_admin_options() {

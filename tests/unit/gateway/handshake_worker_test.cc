@@ -135,7 +135,7 @@ class DtlsServerTest : public HandshakeWorkerTest {
       if (result.keys || result.error) server_result_ = result;
     });
     webrtc::DtlsEndpoint client(
-        context_,
+        *context_,
         [&](ByteView datagram) { server.handle_datagram({}, datagram, expected_fingerprint); },
         webrtc::DtlsRole::kClient);
     client.handle_timeout();

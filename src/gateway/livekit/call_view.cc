@@ -1,0 +1,144 @@
+#include "gateway/livekit/call_view.h"
+
+#include <google/protobuf/util/message_differencer.h>
+
+#include "auth/profile.h"
+#include "livekit/descriptions.h"
+#include "livekit/identifiers.h"
+
+namespace listcast::gateway {
+namespace {
+
+// Listcast's browser client halves a camera of this size for each lower layer.
+constexpr uint32_t kDefaultWidth = 1280;
+constexpr uint32_t kDefaultHeight = 720;
+// Clients sort the speakers by their levels, of which only the order is known.
+constexpr float kLoudestLevel = 0.5;
+
+lk::TrackInfo describe_track(const SourceDescription& source) {
+  lk::TrackInfo track;
+  if (auth::is_valid_utf8(source.label)) track.set_name(source.label);
+  track.set_source(livekit::get_label_source(source.label));
+  if (source.kind == TrackKind::kAudio) return track;
+  track.set_width(kDefaultWidth);
+  track.set_height(kDefaultHeight);
+  for (size_t index = 0; index < std::min(source.layer_count, webrtc::kMaxLayerCount); ++index) {
+    lk::VideoLayer& layer = *track.add_layers();
+    const size_t shift = std::min(source.layer_count, webrtc::kMaxLayerCount) - 1 - index;
+    layer.set_quality(source.layer_count > 1 ? static_cast<lk::VideoQuality>(index) : lk::HIGH);
+    layer.set_width(kDefaultWidth >> shift);
+    layer.set_height(kDefaultHeight >> shift);
+  }
+  return track;
+}
+
+}  // namespace
+
+void LiveKitCallView::set_participants(const ParticipantsEvent& event) {
+  participants_ = event.participants;
+  if (!is_resumed_) return;
+  for (const ParticipantDescription& participant : participants_) {
+    lk::ParticipantInfo& info = reported_participants_[participant.member_id];
+    info.set_sid(livekit::format_participant_sid(participant.member_id));
+    info.set_identity(participant.identity);
+  }
+}
+
+lk::ParticipantUpdate LiveKitCallView::take_changes(const membership::Roster& roster,
+                                                    uint32_t member_id,
+                                                    const lk::ParticipantInfo& own_details) {
+  std::map<uint32_t, lk::ParticipantInfo> current;
+  if (const membership::Member* member = roster.find_member(MemberId{member_id})) {
+    current[member_id] = livekit::describe_participant(*member);
+    current[member_id].MergeFrom(own_details);
+  }
+  tracks_.clear();
+  for (const ParticipantDescription& participant : participants_) {
+    const membership::Member* member = roster.find_member(MemberId{participant.member_id});
+    if (member == nullptr) continue;
+    add_tracks(participant,
+               current[participant.member_id] = livekit::describe_participant(*member));
+  }
+  // A client knows a participant by its identity, so a departure precedes its successor.
+  lk::ParticipantUpdate update;
+  for (const auto& [id, reported] : reported_participants_) {
+    if (current.contains(id) || id == member_id) continue;
+    lk::ParticipantInfo& info = *update.add_participants();
+    info.set_sid(reported.sid());
+    info.set_identity(reported.identity());
+    info.set_state(lk::ParticipantInfo::DISCONNECTED);
+  }
+  for (auto& [id, info] : current) {
+    info.set_is_publisher(!info.tracks().empty());
+    if (!google::protobuf::util::MessageDifferencer::Equals(info, reported_participants_[id]))
+      *update.add_participants() = info;
+  }
+  reported_participants_ = std::move(current);
+  return update;
+}
+
+void LiveKitCallView::add_tracks(const ParticipantDescription& participant,
+                                 lk::ParticipantInfo& info) {
+  // A client reads a track's name and encryption once.
+  if (!participant.details && !is_resumed_) return;
+  lk::ParticipantInfo details;
+  if (!details.ParseFromString(participant.details.value_or(""))) details.Clear();
+  details.DiscardUnknownFields();
+  info.set_client_protocol(details.client_protocol());
+  for (const SourceDescription& source : participant.tracks) {
+    const std::string sid = livekit::format_track_sid(participant.member_id, source.label);
+    const auto described = std::ranges::find(details.tracks(), sid, &lk::TrackInfo::sid);
+    lk::TrackInfo track = described != details.tracks().end() ? *described : describe_track(source);
+    track.set_sid(sid);
+    track.set_type(source.kind == TrackKind::kAudio ? lk::AUDIO : lk::VIDEO);
+    track.set_muted(source.is_muted);
+    track.set_simulcast(source.layer_count > 1);
+    track.set_mime_type(format_mime_type(source.kind, source.codec));
+    // Of an SDK's tracks with one label, only the first has an identifier.
+    if (tracks_.try_emplace(sid, webrtc::SourceId{participant.member_id, source.track_id}, track)
+            .second)
+      *info.add_tracks() = std::move(track);
+  }
+}
+
+lk::SpeakersChanged LiveKitCallView::take_speaker_changes(const SpeakersEvent& event) {
+  lk::SpeakersChanged changes;
+  for (const uint32_t id : std::exchange(speaker_ids_, event.member_ids)) {
+    if (std::ranges::count(speaker_ids_, id) == 0)
+      changes.add_speakers()->set_sid(livekit::format_participant_sid(id));
+  }
+  for (size_t index = 0; index < speaker_ids_.size(); ++index) {
+    lk::SpeakerInfo& speaker = *changes.add_speakers();
+    speaker.set_sid(livekit::format_participant_sid(speaker_ids_[index]));
+    speaker.set_level(kLoudestLevel / static_cast<float>(index + 1));
+    speaker.set_active(true);
+  }
+  return changes;
+}
+
+std::string encode_details(lk::ParticipantInfo details) {
+  // The receiving gateway knows these.
+  for (lk::TrackInfo& track : *details.mutable_tracks()) {
+    track.clear_codecs();
+    track.clear_mime_type();
+    track.clear_muted();
+  }
+  while (details.ByteSizeLong() > kMaxDetailsBytes) details.mutable_tracks()->RemoveLast();
+  return details.SerializeAsString();
+}
+
+lk::ConnectionQualityUpdate describe_quality(const QualityEvent& event) {
+  constexpr std::array kQualities{lk::EXCELLENT, lk::GOOD, lk::POOR, lk::LOST};
+  lk::ConnectionQualityUpdate update;
+  for (const MemberQuality& member : event.members) {
+    if (member.quality == Quality::kUnknown) continue;
+    // A client that is lost itself reconnects, which finds nobody if it is alone.
+    const bool is_alone_and_lost = member.quality == Quality::kLost && event.members.size() == 1;
+    lk::ConnectionQualityInfo& info = *update.add_updates();
+    info.set_participant_sid(livekit::format_participant_sid(member.member_id));
+    info.set_quality(is_alone_and_lost ? lk::POOR : kQualities.at(to_integer(member.quality)));
+  }
+  return update;
+}
+
+}  // namespace listcast::gateway

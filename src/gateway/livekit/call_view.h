@@ -1,0 +1,39 @@
+#pragma once
+
+#include "gateway/livekit/subscriptions.h"
+#include "gateway/signaling_events.h"
+#include "membership/roster.h"
+
+namespace listcast::gateway {
+
+// Describes a call in LiveKit's terms, and remembers what one client has been told.
+class LiveKitCallView {
+ public:
+  void set_participants(const ParticipantsEvent& event);
+  // The client knows the call from an earlier gateway, and keeps tracks that lack their details.
+  void mark_resumed() { is_resumed_ = true; }
+
+  // Returns the participants that have changed or left, which can include the client's own.
+  lk::ParticipantUpdate take_changes(const membership::Roster& roster, uint32_t member_id,
+                                     const lk::ParticipantInfo& own_details);
+  // Those of the participants that take_changes has returned, by sid.
+  const std::map<std::string, LiveKitSubscriptions::Track>& get_tracks() const { return tracks_; }
+  const std::vector<ParticipantDescription>& list_participants() const { return participants_; }
+  lk::SpeakersChanged take_speaker_changes(const SpeakersEvent& event);
+
+ private:
+  void add_tracks(const ParticipantDescription& participant, lk::ParticipantInfo& info);
+
+  std::vector<ParticipantDescription> participants_;
+  bool is_resumed_ = false;
+  // By member id. A member that the client may know from an earlier gateway has only its names.
+  std::map<uint32_t, lk::ParticipantInfo> reported_participants_;
+  std::map<std::string, LiveKitSubscriptions::Track> tracks_;
+  std::vector<uint32_t> speaker_ids_;
+};
+
+// Returns what other gateways need to describe a member that has these tracks.
+std::string encode_details(lk::ParticipantInfo details);
+lk::ConnectionQualityUpdate describe_quality(const QualityEvent& event);
+
+}  // namespace listcast::gateway

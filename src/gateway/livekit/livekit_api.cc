@@ -1,0 +1,83 @@
+#include "gateway/livekit/livekit_api.h"
+
+#include "auth/token.h"
+#include "gateway/livekit/livekit_signaling.h"
+#include "io/clock.h"
+
+namespace listcast::gateway {
+namespace {
+
+// The directory decides on a token that has expired more recently.
+constexpr Duration kClockTolerance = 2min;
+
+struct ConnectRequest {
+  livekit::AccessToken token;
+  std::string call_name;
+  lk::JoinRequest join;
+};
+
+// Throws HttpError. SDKs show the message only with status 401 or 403, and do not try again then.
+ConnectRequest read_connect_request(const http::HttpRequest& request) {
+  constexpr std::string_view kScheme = "Bearer ";
+  const std::string_view authorization = request.get_header_field("authorization");
+  if (!authorization.starts_with(kScheme) && !request.query.contains("access_token"))
+    throw http::HttpError(401, "the request has no access_token");
+  if (request.path_parameters.at(0).empty() || !request.query.contains("join_request")) {
+    throw http::HttpError(403,
+                          "this server supports only LiveKit's single peer connection mode "
+                          "(/rtc/v1); update the SDK, or enable that mode");
+  }
+  ConnectRequest result;
+  try {
+    result.token = livekit::parse_access_token(
+        authorization.starts_with(kScheme) ? std::string(authorization.substr(kScheme.size()))
+                                           : request.query.at("access_token"));
+    const auth::TokenResult token = auth::parse_token(result.token.jwt);
+    if (!token.claims) throw http::HttpError(401, token.error);
+    if (result.token.record.empty() &&
+        token.claims->expiry + kClockTolerance < io::read_wall_clock())
+      throw http::HttpError(401, "the token has expired");
+    result.call_name = token.claims->call;
+    result.join = livekit::parse_join_request(request.query.at("join_request"));
+  } catch (const std::invalid_argument& error) {
+    throw http::HttpError(400, error.what());
+  }
+  return result;
+}
+
+// A page cannot read why its WebSocket was refused, so it repeats the request here.
+http::HttpResponse validate_request(const http::HttpRequest& request) {
+  http::HttpResponse response{
+      .body = "success", .content_type = "text/plain; charset=utf-8", .allows_any_origin = true};
+  try {
+    read_connect_request(request);
+  } catch (const http::HttpError& error) {
+    response.status = error.get_status();
+    response.body = error.what();
+  }
+  return response;
+}
+
+}  // namespace
+
+void add_livekit_routes(http::Server& server, SignalingDispatcher& dispatcher,
+                        const std::atomic<bool>& is_draining) {
+  // A load balancer can repeat the request elsewhere only before the upgrade.
+  const auto check_access = [&is_draining](const http::HttpRequest& request) {
+    if (is_draining) throw http::HttpError(503, "the gateway is about to stop");
+    read_connect_request(request);
+  };
+  server.add_route({.pattern = "/rtc(/v1|)/validate"}, validate_request,
+                   http::Execution::kEventLoop);
+  server.add_websocket_route(
+      {.pattern = "/rtc(/v1|)", .check_access = check_access},
+      [&dispatcher](const http::HttpRequest& request, const auto& websocket) {
+        const auto connect = std::make_shared<ConnectRequest>(read_connect_request(request));
+        return dispatcher.accept_websocket(connect->call_name, [connect, websocket] {
+          return std::make_unique<LiveKitSignaling>(websocket, std::move(connect->token),
+                                                    std::move(connect->join));
+        });
+      });
+}
+
+}  // namespace listcast::gateway

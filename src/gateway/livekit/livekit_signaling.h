@@ -1,0 +1,118 @@
+#pragma once
+
+#include "gateway/livekit/call_view.h"
+#include "gateway/livekit/data_bridge.h"
+#include "gateway/signaling_session.h"
+#include "livekit/connect_request.h"
+
+namespace listcast::gateway {
+
+// LiveKit's client protocol with one peer connection (docs/livekit.md).
+//
+// A client that reconnects keeps its RTCPeerConnection, and every gateway treats it alike: the
+// token has the record, the SyncState has the tracks, and a new certificate restarts DTLS.
+class LiveKitSignaling final : public SignalingSession {
+ public:
+  LiveKitSignaling(std::shared_ptr<http::WebSocket> websocket, livekit::AccessToken token,
+                   lk::JoinRequest join_request);
+
+  void handle_message(TimePoint now, std::string_view message, bool is_authorized,
+                      std::string& type) override;
+  void handle_event(TimePoint now, const Event& event) override;
+  void handle_tick(TimePoint now) override;
+
+ private:
+  enum class State : uint8_t {
+    // The client has been told to reconnect here. Its answer proves that it has not given up.
+    kAwaitingSyncState,
+    // Until the first ParticipantsEvent.
+    kJoining,
+    kJoined,
+    // The client has been told to leave or to move.
+    kClosing
+  };
+
+  void handle_request(const lk::SignalRequest& request);
+  void handle_sync_state(const lk::SyncState& state);
+  void handle_offer(const lk::SessionDescription& offer);
+  void handle_add_track(const lk::AddTrackRequest& request);
+  void handle_metadata(const lk::UpdateParticipantMetadata& request);
+  void handle_permission(const lk::SubscriptionPermission& request);
+  void resume_membership();
+
+  void handle_content(const JoinedEvent& event);
+  void handle_content(const ParticipantsEvent& event);
+  void handle_content(const AnswerEvent& event);
+  void handle_content(const ResumptionEvent& event);
+  void handle_content(const ErrorEvent& event);
+  void handle_content(const SpeakersEvent& event);
+  void handle_content(const QualityEvent& event);
+  void handle_content(const MessagesEvent& event);
+  void handle_content(const RequestResultEvent& event);
+  void handle_content(const ConnectedEvent& event);
+  void handle_content(const TransportDataEvent& event);
+  void handle_content(const DataEvent& event);
+  void handle_content(const DataResultEvent& event);
+  void handle_content(const auto& /*event*/) {}
+
+  const membership::Roster* find_roster() const;
+  void start_session(const membership::Roster& roster);
+  // Tells the client and the gateway what has changed.
+  void report_changes();
+  void enforce_moderation(const membership::Member& member);
+  void submit_state();
+  lk::ParticipantInfo describe_own_tracks() const;
+  void refresh_token();
+  void send_token(const livekit::AccessToken& token);
+  void record_stream_names();
+  void handle_removal();
+  void request_new_join();
+  void refuse_request(lk::RequestResponse response, lk::RequestResponse::Reason reason,
+                      const std::string& message);
+  void send_leave(lk::LeaveRequest::Action action, lk::DisconnectReason reason);
+  void close_session();
+  // Sends `content` as the field of a SignalResponse that `get_field` returns.
+  template <typename Content>
+  void send_response(Content* (lk::SignalResponse::*get_field)(), Content content) {
+    lk::SignalResponse response;
+    *(response.*get_field)() = std::move(content);
+    get_websocket().send_binary(response.SerializeAsString());
+  }
+
+  livekit::AccessToken token_;
+  lk::JoinRequest join_request_;
+  State state_ = State::kJoining;
+  // The time of the call in progress.
+  TimePoint now_;
+  std::string gateway_name_;
+  uint32_t member_id_ = 0;
+  // What has arrived in the state kJoining.
+  std::vector<lk::SignalRequest> deferred_requests_;
+  size_t deferred_size_ = 0;
+  // From a reconnection until the client's next offer.
+  bool is_continuing_ = false;
+  // The earlier gateway's, until that offer.
+  std::string previous_answer_;
+  // Those that the token has.
+  std::vector<webrtc::SimulcastStream> stream_names_;
+  // Of the offer that the next AnswerEvent answers.
+  uint32_t offer_id_ = 0;
+  // When the client has presumably applied the last answer. It does not say.
+  TimePoint answer_confirmation_time_ = kNever;
+  bool has_answered_ = false;
+  // The client allows only some subscribers, which no gateway can enforce. Nobody gets its tracks.
+  bool restricts_subscribers_ = false;
+  SourceMask muted_sources_ = 0;
+  std::string reported_room_;
+  // The client's ids, by the core's.
+  std::map<RequestId, uint32_t> metadata_request_ids_;
+  // Of each member's chat.
+  std::map<uint32_t, uint32_t> received_sequences_;
+  LiveKitCallView view_;
+  LiveKitPublications publications_;
+  LiveKitSubscriptions subscriptions_;
+  // Present from the JoinedEvent on.
+  std::optional<LiveKitDataBridge> data_;
+};
+
+}  // namespace listcast::gateway

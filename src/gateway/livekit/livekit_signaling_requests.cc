@@ -1,0 +1,178 @@
+// What a LiveKitSignaling does with the requests of its client.
+#include <fmt/format.h>
+
+#include "gateway/livekit/livekit_signaling.h"
+#include "webrtc/dtls.h"
+
+namespace listcast::gateway {
+namespace {
+
+// An SDK sends a few requests per track when it reconnects.
+constexpr size_t kMaxDeferredRequestCount = 256;
+
+// Runs on the handshake worker.
+void prepare_continuation(const std::string& previous_answer, webrtc::Offer& answer,
+                          OfferRequest& request) {
+  // Only another certificate makes the client restart DTLS, also if it returns to this gateway.
+  request.dtls = std::make_shared<webrtc::DtlsContext>();
+  if (previous_answer.empty()) return;
+  answer = webrtc::parse_offer(previous_answer);
+  // The client would take a stream with a known SSRC for the old one, maybe of another section.
+  for (const webrtc::MediaSection& section : answer.sections) {
+    for (const uint32_t ssrc : section.ssrcs)
+      request.options.highest_used_ssrc = std::max(request.options.highest_used_ssrc, ssrc);
+  }
+}
+
+}  // namespace
+
+void LiveKitSignaling::handle_message(TimePoint now, std::string_view message,
+                                      bool /*is_authorized*/, std::string& /*type*/) {
+  now_ = now;
+  if (state_ == State::kClosing) return;
+  lk::SignalRequest request;
+  if (!request.ParseFromArray(message.data(), message.size()))
+    throw SignalingError("invalid_message", "a message is not a SignalRequest in binary protobuf");
+  if (request.has_ping_req()) {
+    lk::Pong pong;
+    pong.set_last_ping_timestamp(request.ping_req().timestamp());
+    pong.set_timestamp(get_owner().get_wall_time().time_since_epoch() / 1ms);
+    return send_response(&lk::SignalResponse::mutable_pong_resp, std::move(pong));
+  }
+  if (request.has_ping()) {
+    lk::SignalResponse response;
+    response.set_pong(get_owner().get_wall_time().time_since_epoch() / 1ms);
+    return get_websocket().send_binary(response.SerializeAsString());
+  }
+  // A gateway is ICE-lite, and needs neither candidates nor a track's later features.
+  if (request.message_case() == lk::SignalRequest::MESSAGE_NOT_SET) return;
+  if (state_ == State::kJoined) return handle_request(request);
+  if (state_ == State::kAwaitingSyncState) resume_membership();
+  deferred_size_ += message.size();
+  if (deferred_requests_.size() == kMaxDeferredRequestCount ||
+      deferred_size_ > 2 * http::kMaxWebSocketMessageBytes) {
+    throw SignalingError("invalid_message",
+                         "too many requests precede the end of the reconnection");
+  }
+  deferred_requests_.push_back(std::move(request));
+}
+
+void LiveKitSignaling::handle_request(const lk::SignalRequest& request) {
+  if (state_ != State::kJoined || find_roster() == nullptr) return;
+  lk::RequestResponse refusal;
+  switch (request.message_case()) {
+    case lk::SignalRequest::kOffer:
+      return handle_offer(request.offer());
+    case lk::SignalRequest::kUpdateMetadata:
+      return handle_metadata(request.update_metadata());
+    case lk::SignalRequest::kLeave:
+      state_ = State::kClosing;
+      return add_request(LeaveRequest{});
+    case lk::SignalRequest::kAddTrack:
+      handle_add_track(request.add_track());
+      break;
+    case lk::SignalRequest::kSyncState:
+      handle_sync_state(request.sync_state());
+      break;
+    case lk::SignalRequest::kMute:
+      publications_.set_muted(request.mute().sid(), request.mute().muted());
+      break;
+    case lk::SignalRequest::kSubscription:
+      subscriptions_.apply_subscription(request.subscription());
+      break;
+    case lk::SignalRequest::kTrackSetting:
+      subscriptions_.apply_settings(request.track_setting());
+      submit_state();
+      return;
+    case lk::SignalRequest::kSubscriptionPermission:
+      handle_permission(request.subscription_permission());
+      break;
+    case lk::SignalRequest::kPublishDataTrackRequest:
+      *refusal.mutable_publish_data_track() = request.publish_data_track_request();
+      return refuse_request(refusal, lk::RequestResponse::NOT_ALLOWED,
+                            "this server does not support data tracks");
+    default:
+      refusal.set_request_id(request.store_data_blob_request().request_id() |
+                             request.get_data_blob_request().request_id());
+      return refuse_request(refusal, lk::RequestResponse::UNSUPPORTED_TYPE,
+                            "this server does not support data blobs");
+  }
+  report_changes();
+}
+
+void LiveKitSignaling::handle_sync_state(const lk::SyncState& state) {
+  if (!is_continuing_) return;
+  previous_answer_ = state.answer().sdp();
+  publications_.restore_tracks(now_, state);
+  subscriptions_.restore_subscriptions(state);
+  data_->restore_channels(state);
+}
+
+void LiveKitSignaling::handle_offer(const lk::SessionDescription& offer) {
+  const bool is_continuing = std::exchange(is_continuing_, false);
+  const auto answer = std::make_shared<webrtc::Offer>();
+  const auto parse = [=, sdp = offer.sdp(), previous_answer = std::exchange(previous_answer_, {})] {
+    OfferRequest request{webrtc::parse_offer(sdp)};
+    request.options.accepts_data_channels = true;
+    if (is_continuing) prepare_continuation(previous_answer, *answer, request);
+    return request;
+  };
+  const auto complete = [=, this, id = offer.id()](TimePoint now, OfferRequest& request) {
+    offer_id_ = id;
+    if (is_continuing) {
+      subscriptions_.restore_sections(*answer);
+      for (const livekit::state::StreamName& name : token_.state.stream_names())
+        request.options.simulcast_streams.push_back({name.ssrc(), name.mid(), name.rid()});
+    }
+    publications_.complete_offer(now, request);
+    subscriptions_.complete_offer(request);
+  };
+  add_request(OfferMessage{parse, complete});
+}
+
+void LiveKitSignaling::handle_add_track(const lk::AddTrackRequest& request) {
+  lk::RequestResponse refusal;
+  *refusal.mutable_add_track() = request;
+  try {
+    const LiveKitPublications::Track& track = publications_.add_track(now_, member_id_, request);
+    lk::TrackPublishedResponse response;
+    response.set_cid(track.cid);
+    *response.mutable_track() = track.info;
+    if (track.is_allowed_by(get_owner().find_core()->find_grants(member_id_).value_or(Grants{})))
+      return send_response(&lk::SignalResponse::mutable_track_published, std::move(response));
+    publications_.remove_track(response.track().sid());
+    refuse_request(refusal, lk::RequestResponse::NOT_ALLOWED,
+                   "the token does not allow publishing this source");
+  } catch (const SignalingError& error) {
+    refuse_request(refusal,
+                   error.get_code() == "too_many_tracks" ? lk::RequestResponse::LIMIT_EXCEEDED
+                                                         : lk::RequestResponse::UNSUPPORTED_TYPE,
+                   error.what());
+  }
+}
+
+void LiveKitSignaling::handle_metadata(const lk::UpdateParticipantMetadata& request) {
+  ProfileUpdate update{.attributes = {request.attributes().begin(), request.attributes().end()}};
+  if (!request.name().empty()) update.name = request.name();
+  if (!request.metadata().empty()) update.metadata = request.metadata();
+  metadata_request_ids_[get_owner().find_core()->update_profile(now_, update)] =
+      request.request_id();
+}
+
+void LiveKitSignaling::handle_permission(const lk::SubscriptionPermission& request) {
+  restricts_subscribers_ = !request.all_participants();
+  if (!restricts_subscribers_) return;
+  refuse_request({}, lk::RequestResponse::UNSUPPORTED_TYPE,
+                 "this server does not support subscription permissions, so nobody receives the "
+                 "tracks until all participants are allowed");
+}
+
+void LiveKitSignaling::refuse_request(lk::RequestResponse response,
+                                      lk::RequestResponse::Reason reason,
+                                      const std::string& message) {
+  response.set_reason(reason);
+  response.set_message(message);
+  send_response(&lk::SignalResponse::mutable_request_response, std::move(response));
+}
+
+}  // namespace listcast::gateway

@@ -1,0 +1,169 @@
+#include "gateway/livekit/publications.h"
+
+#include <absl/strings/match.h>
+#include <fmt/format.h>
+
+#include "gateway/local_tracks.h"
+#include "livekit/identifiers.h"
+
+namespace listcast::gateway {
+namespace {
+
+// Leaves room for a suffix in a label.
+constexpr size_t kMaxNameBytes = LocalTracks::kMaxLabelBytes - 4;
+constexpr size_t kMaxCidBytes = 256;
+// A client that has not offered a track by then has cancelled it.
+constexpr Duration kOfferTimeout = 20s;
+
+bool can_send(const webrtc::MediaSection& section, const lk::TrackInfo& track) {
+  return section.can_send && !section.formats.empty() &&
+         (section.media == "audio") == (track.type() == lk::AUDIO);
+}
+
+std::string choose_mime_type(const lk::AddTrackRequest& request) {
+  if (request.type() == lk::AUDIO) return format_mime_type(TrackKind::kAudio, "opus");
+  const bool asks_for_h264 = !request.simulcast_codecs().empty() &&
+                             absl::EndsWithIgnoreCase(request.simulcast_codecs(0).codec(), "h264");
+  return format_mime_type(TrackKind::kVideo, asks_for_h264 ? "h264" : "vp8");
+}
+
+}  // namespace
+
+std::string format_mime_type(TrackKind kind, std::string_view codec) {
+  return fmt::format("{}/{}", kind == TrackKind::kAudio ? "audio" : "video", codec);
+}
+
+SourceMask LiveKitPublications::Track::get_source_mask() const {
+  return to_mask(
+      classify_source(info.type() == lk::AUDIO ? TrackKind::kAudio : TrackKind::kVideo, label));
+}
+
+bool LiveKitPublications::Track::is_allowed_by(const Grants& grants) const {
+  return grants.can_publish && (grants.publish_sources & get_source_mask()) != 0;
+}
+
+const LiveKitPublications::Track& LiveKitPublications::add_track(
+    TimePoint now, uint32_t member_id, const lk::AddTrackRequest& request) {
+  if (!lk::TrackType_IsValid(request.type()) || !request.sid().empty())
+    throw SignalingError("invalid_message", "a track must be audio or video, with one codec");
+  if (request.cid().size() > kMaxCidBytes || request.name().size() > kMaxTrackLabelBytes ||
+      std::cmp_greater(request.layers_size(), webrtc::kMaxLayerCount)) {
+    throw SignalingError(
+        "too_many_tracks",
+        fmt::format("a track may have a cid of {} bytes, a name of {} bytes and {} layers",
+                    kMaxCidBytes, kMaxTrackLabelBytes, webrtc::kMaxLayerCount));
+  }
+  size_t layer_count = std::max(request.layers_size(), 1);
+  for (const Track& track : tracks_) layer_count += std::max(track.info.layers_size(), 1);
+  if (layer_count > kMaxTracksPerMember) {
+    throw SignalingError("too_many_tracks",
+                         fmt::format("the tracks would have {} layers; the limit is {}",
+                                     layer_count, kMaxTracksPerMember));
+  }
+  Track& track = tracks_.emplace_back(Track{request.cid(), choose_label(request), {}, "", now});
+  lk::TrackInfo& info = track.info;
+  info.set_sid(livekit::format_track_sid(member_id, track.label));
+  info.set_type(request.type());
+  info.set_name(request.name());
+  info.set_muted(request.muted());
+  info.set_width(request.width());
+  info.set_height(request.height());
+  info.set_simulcast(request.layers_size() > 1);
+  info.set_source(request.source());
+  info.set_encryption(request.encryption());
+  info.set_mime_type(choose_mime_type(request));
+  *info.mutable_layers() = request.layers();
+  lk::SimulcastCodecInfo& codec = *info.add_codecs();
+  codec.set_mime_type(info.mime_type());
+  codec.set_cid(track.cid);
+  info.DiscardUnknownFields();
+  return track;
+}
+
+std::string LiveKitPublications::choose_label(const lk::AddTrackRequest& request) const {
+  std::string stem(livekit::get_source_label(request.source()));
+  if (stem.empty()) {
+    const bool is_usable = !request.name().empty() && request.name().size() <= kMaxNameBytes &&
+                           livekit::get_label_source(request.name()) == lk::UNKNOWN;
+    stem = is_usable ? request.name() : "track";
+  }
+  std::string label = stem;
+  for (size_t number = 2; std::ranges::count(tracks_, label, &Track::label) > 0; ++number)
+    label = fmt::format("{}:{}", stem, number);
+  return label;
+}
+
+void LiveKitPublications::restore_tracks(TimePoint now, const lk::SyncState& state) {
+  for (const lk::TrackPublishedResponse& entry : state.publish_tracks()) {
+    const std::optional<livekit::TrackKey> key = livekit::parse_track_sid(entry.track().sid());
+    if (!key || tracks_.size() == kMaxTracksPerMember ||
+        std::ranges::count(tracks_, key->label, &Track::label) > 0) {
+      continue;
+    }
+    // A client that has replaced its device reports the new one's id, and its offers the first's.
+    const auto& codecs = entry.track().codecs();
+    tracks_.push_back(
+        {codecs.empty() ? entry.cid() : codecs[0].cid(), key->label, entry.track(), "", now, true});
+    tracks_.back().info.DiscardUnknownFields();
+  }
+}
+
+void LiveKitPublications::set_muted(const std::string& sid, bool is_muted) {
+  for (Track& track : tracks_) {
+    if (track.info.sid() == sid) track.info.set_muted(is_muted);
+  }
+}
+
+std::vector<std::string> LiveKitPublications::take_started_sids() {
+  std::vector<std::string> sids;
+  for (Track& track : tracks_) {
+    if (!track.mid.empty() && !std::exchange(track.is_started, true))
+      sids.push_back(track.info.sid());
+  }
+  return sids;
+}
+
+void LiveKitPublications::remove_track(const std::string& sid) {
+  std::erase_if(tracks_, [&](const Track& track) { return track.info.sid() == sid; });
+}
+
+void LiveKitPublications::bind_sections(const webrtc::Offer& offer) {
+  // Firefox names a track differently in its offer.
+  for (const bool needs_same_id : {true, false}) {
+    for (const webrtc::MediaSection& section : offer.sections) {
+      if (std::ranges::count(tracks_, section.mid, &Track::mid) > 0) continue;
+      const auto track = std::ranges::find_if(tracks_, [&](const Track& candidate) {
+        return candidate.mid.empty() && can_send(section, candidate.info) &&
+               (needs_same_id ? candidate.cid == section.track_id
+                              : section.track_id.starts_with('{'));
+      });
+      if (track != tracks_.end()) track->mid = section.mid;
+    }
+  }
+}
+
+void LiveKitPublications::complete_offer(TimePoint now, OfferRequest& request) {
+  std::vector<webrtc::MediaSection>& sections = request.offer.sections;
+  const auto find_section = [&](const Track& track) {
+    return std::ranges::find(sections, track.mid, &webrtc::MediaSection::mid);
+  };
+  std::erase_if(tracks_, [&](const Track& track) {
+    if (track.mid.empty()) return now - track.request_time > kOfferTimeout;
+    const auto section = find_section(track);
+    return section == sections.end() || !can_send(*section, track.info);
+  });
+  bind_sections(request.offer);
+  for (const Track& track : tracks_) {
+    if (track.mid.empty()) continue;
+    webrtc::MediaSection& section = *find_section(track);
+    // The answer names only the first format.
+    std::ranges::stable_partition(section.formats, [&](const webrtc::PayloadFormat& format) {
+      return format_mime_type(format.codec->kind, format.codec->name) == track.info.mime_type();
+    });
+    const size_t index = request.publications.size();
+    request.publications[track.mid] = {track.label, section.formats.front().codec,
+                                       section.get_layer_count(), index};
+  }
+}
+
+}  // namespace listcast::gateway

@@ -1,0 +1,173 @@
+#include "gateway/livekit/subscriptions.h"
+
+#include "livekit/identifiers.h"
+
+namespace listcast::gateway {
+namespace {
+
+constexpr size_t kMaxSettingsCount = 512;
+constexpr size_t kMaxSidBytes = 400;
+// Of each kind. The rest of an offer's sections are for publications and the data channels.
+constexpr size_t kMaxReceivingSectionCount =
+    (webrtc::kMaxSectionCount - kMaxTracksPerMember - 2) / 2;
+// A layer may be this much smaller than the element that shows it.
+constexpr double kMinSizeRatio = 0.9;
+
+bool is_receiving(const webrtc::MediaSection& section) {
+  return section.can_receive && !section.can_send && !section.formats.empty();
+}
+
+uint8_t choose_layer(const lk::TrackInfo& track,
+                     const LiveKitSubscriptions::VideoSettings& settings) {
+  if (settings.height == 0 || track.layers().empty())
+    return std::clamp<int>(settings.quality, lk::LOW, lk::HIGH);
+  std::vector<uint32_t> heights;
+  for (const lk::VideoLayer& layer : track.layers()) heights.push_back(layer.height());
+  std::ranges::sort(heights);
+  return std::ranges::lower_bound(heights, settings.height * kMinSizeRatio) - heights.begin();
+}
+
+}  // namespace
+
+void LiveKitSubscriptions::set_tracks(std::map<std::string, Track> tracks) {
+  for (const auto& [sid, track] : tracks_) {
+    if (!tracks.contains(sid)) settings_.erase(sid);
+  }
+  tracks_ = std::move(tracks);
+  for (const auto& [mid, sid] : assigned_sids_) {
+    if (!tracks_.contains(sid)) released_mids_.insert(mid);
+  }
+}
+
+LiveKitSubscriptions::Settings* LiveKitSubscriptions::find_or_add_settings(const std::string& sid) {
+  const bool has_room = settings_.size() < kMaxSettingsCount && sid.size() <= kMaxSidBytes;
+  return has_room || tracks_.contains(sid) ? &settings_[sid] : nullptr;
+}
+
+void LiveKitSubscriptions::apply_subscription(const lk::UpdateSubscription& request) {
+  for (const std::string& sid : request.track_sids()) {
+    if (Settings* settings = find_or_add_settings(sid))
+      settings->is_subscribed = request.subscribe();
+  }
+  for (const auto& [mid, sid] : assigned_sids_) {
+    if (!is_subscribed(sid)) released_mids_.insert(mid);
+  }
+}
+
+void LiveKitSubscriptions::apply_settings(const lk::UpdateTrackSettings& request) {
+  for (const std::string& sid : request.track_sids()) {
+    Settings* settings = find_or_add_settings(sid);
+    if (settings == nullptr) continue;
+    settings->video = {request.disabled(), request.quality(), request.height()};
+  }
+}
+
+void LiveKitSubscriptions::restore_subscriptions(const lk::SyncState& state) {
+  apply_subscription(state.subscription());
+  for (const std::string& sid : state.track_sids_disabled()) {
+    if (Settings* settings = find_or_add_settings(sid)) settings->video.is_disabled = true;
+  }
+}
+
+void LiveKitSubscriptions::restore_sections(const webrtc::Offer& answer) {
+  for (const webrtc::MediaSection& section : answer.sections) {
+    if (section.can_send && !section.track_id.empty())
+      assigned_sids_[section.mid] = section.track_id;
+  }
+}
+
+bool LiveKitSubscriptions::is_subscribed(const std::string& sid) const {
+  const auto entry = settings_.find(sid);
+  if (entry == settings_.end()) return subscribes_by_default_;
+  return entry->second.is_subscribed.value_or(subscribes_by_default_);
+}
+
+void LiveKitSubscriptions::complete_offer(OfferRequest& request) {
+  const std::set<std::string> released_mids = std::exchange(released_mids_, {});
+  const std::map<std::string, std::string> previous_sids = std::exchange(assigned_sids_, {});
+  std::map<std::string, const Track*> unassigned_tracks;  // By sid
+  for (const auto& [sid, track] : tracks_) {
+    if (is_subscribed(sid)) unassigned_tracks[sid] = &track;
+  }
+  const auto assign_section = [&](const webrtc::MediaSection& section, const Track& track) {
+    if ((section.media == "video") != (track.info.type() == lk::VIDEO)) return false;
+    const std::string& sid = assigned_sids_[section.mid] = track.info.sid();
+    request.subscriptions[track.source] = section.mid;
+    request.options.media_stream_ids[track.source] = {
+        livekit::format_participant_sid(track.source.member_id) + "|" + sid, sid};
+    unassigned_tracks.erase(sid);
+    return true;
+  };
+  SectionCounts counts{};
+  std::vector<const webrtc::MediaSection*> free_sections;
+  for (const webrtc::MediaSection& section : request.offer.sections) {
+    if (!is_receiving(section)) continue;
+    ++counts.at(section.media == "video");
+    const auto previous = previous_sids.find(section.mid);
+    if (previous == previous_sids.end()) {
+      free_sections.push_back(&section);
+    } else if (const auto track = unassigned_tracks.find(previous->second);
+               track != unassigned_tracks.end() && !released_mids.contains(section.mid)) {
+      assign_section(section, *track->second);
+    }
+  }
+  // A track that returns in the same answer would precede its own removal.
+  for (const auto& [mid, sid] : previous_sids) unassigned_tracks.erase(sid);
+  for (const webrtc::MediaSection* section : free_sections) {
+    for (const auto& [sid, track] : unassigned_tracks) {
+      if (assign_section(*section, *track)) break;
+    }
+  }
+  answered_mids_ = request.subscriptions;
+  // An offer can cross a requirement, whose sections then come with the next one.
+  const SectionCounts expected_counts = section_counts_.value_or(counts);
+  section_counts_ = {std::max(counts[0], expected_counts[0]),
+                     std::max(counts[1], expected_counts[1])};
+  awaits_offer_ = counts != section_counts_;
+}
+
+std::optional<lk::MediaSectionsRequirement> LiveKitSubscriptions::take_requirement() {
+  if (!section_counts_ || awaits_offer_) return std::nullopt;
+  SectionCounts needed_counts{};
+  SectionCounts answered_counts{};
+  for (const auto& [sid, track] : tracks_) {
+    if (!is_subscribed(sid)) continue;
+    size_t& needed_count = needed_counts.at(track.info.type() == lk::VIDEO);
+    needed_count = std::min(needed_count + 1, kMaxReceivingSectionCount);
+    const auto answered = answered_mids_.find(track.source);
+    answered_counts.at(track.info.type() == lk::VIDEO) +=
+        answered != answered_mids_.end() && assigned_sids_.at(answered->second) == sid;
+  }
+  if (released_mids_.empty() && answered_counts[0] >= needed_counts[0] &&
+      answered_counts[1] >= needed_counts[1]) {
+    return std::nullopt;
+  }
+  const auto add_sections = [&](size_t kind) {
+    size_t& count = section_counts_->at(kind);
+    const size_t missing_count = needed_counts.at(kind) - std::min(needed_counts.at(kind), count);
+    count += missing_count;
+    return missing_count;
+  };
+  awaits_offer_ = true;
+  lk::MediaSectionsRequirement requirement;
+  requirement.set_num_audios(add_sections(0));
+  requirement.set_num_videos(add_sections(1));
+  return requirement;
+}
+
+VideoPreference LiveKitSubscriptions::get_video_preference(uint32_t member_id) const {
+  std::optional<uint8_t> max_layer;
+  bool has_video = false;
+  for (const auto& [sid, track] : tracks_) {
+    if (track.source.member_id != member_id || track.info.type() != lk::VIDEO) continue;
+    has_video = true;
+    const auto entry = settings_.find(sid);
+    const VideoSettings settings = entry != settings_.end() ? entry->second.video : VideoSettings{};
+    if (!is_subscribed(sid) || settings.is_disabled || settings.quality == lk::OFF) continue;
+    max_layer = std::max(max_layer.value_or(0), choose_layer(track.info, settings));
+  }
+  if (!has_video) return {.is_enabled = subscribes_by_default_};
+  return {.is_enabled = max_layer.has_value(), .max_layer = max_layer.value_or(0)};
+}
+
+}  // namespace listcast::gateway

@@ -1,0 +1,193 @@
+"""LiveKit's unmodified SDKs and Listcast's own clients in one call (docs/livekit.md)."""
+
+import json
+import random
+import time
+
+import listcast
+import pytest
+
+from harness.local_cluster import Cluster, wait_until
+from livekit_clients import LiveKitMeeting, ScriptError
+
+LARGE_TEXT = "x" * 15_000
+
+
+@pytest.fixture(scope="module")
+def call(tmp_path_factory, livekit_packages):
+    """livekit-client (ann), the React components (rex), rtc-node (ned) and our page (pat)."""
+    directory = tmp_path_factory.mktemp("cluster")
+    with Cluster(directory, site_count=2, gateways_per_site=1) as cluster:
+        cluster.start_all()
+        with LiveKitMeeting(cluster, "standup", livekit_packages) as meeting:
+            meeting.pat = meeting.join_call(meeting.start_chromium(), "pat", "site-1")
+            meeting.ann = meeting.start_browser_client()
+            token = meeting.create_livekit_token("ann", {"name": "Ann"}, canUpdateOwnMetadata=True)
+            meeting.ann.connect_room(meeting.get_url(), token)
+            meeting.ann.publish_media()
+            meeting.ned = meeting.start_node_client()
+            meeting.ned.connect_room(meeting.get_url("site-1"), meeting.create_livekit_token("ned"))
+            meeting.ned.publish_media()
+            meeting.rex = meeting.start_browser_client()
+            token = meeting.create_livekit_token("rex")
+            meeting.rex.run_script("renderConference(...values)", meeting.get_url(), token)
+            yield meeting
+
+
+def test_everyone_receives_everyone(call):
+    identities = {"ann", "ned", "pat", "rex"}
+    for receiver in identities:
+        for sender in identities - {receiver}:
+            getattr(call, receiver).wait_for_media(sender)
+    call.rex.wait_for_script(
+        "return [...document.querySelectorAll('video')].some((video) => video.currentTime > 0)"
+    )
+    assert ["tone", "ned"] in call.ann.list_events("trackPublished")
+
+
+SEND_OWN_DATA_SCRIPT = """
+    const send = (text) => room.localParticipant.sendData(new TextEncoder().encode(text), values[1]);
+    return Promise.all(values[0].map(send));"""
+RECORD_OWN_DATA_SCRIPT = """
+    if (!window.received) room.on("dataReceived", ({ identity, topic, payload }) =>
+        received.push([identity, topic, new TextDecoder().decode(payload)]));
+    window.received = [];"""
+
+
+def list_own_texts(page, identity, topic):
+    messages = page.run_script("return received")
+    return [text for *source, text in messages if source == [identity, topic]]
+
+
+def test_reliable_data_arrives_in_order_between_all_kinds_of_client(call):
+    (bot,) = call.join_sdk_members(1)
+    call.pat.run_script(RECORD_OWN_DATA_SCRIPT)
+    for client in (call.ann, call.ned):
+        wait_until(lambda: ["m0"] in client.list_events("participantConnected"))
+    call.pat.wait_for_script("return room.remoteParticipants.has('m0')")
+    texts = [LARGE_TEXT if index % 10 == 0 else f"é{index}" for index in range(30)]
+    for text in texts:
+        bot.send_data(text.encode(), topic="t")
+    call.ann.publish_texts(texts, topic="t")
+    call.ned.publish_texts(texts, topic="t")
+    receipts = call.pat.run_script(SEND_OWN_DATA_SCRIPT, texts, {"topic": "t"})
+    assert receipts == [{"unconfirmed": []}] * len(texts)
+
+    received = {}
+    for _ in range(3 * len(texts)):
+        message = bot.read_event(listcast.DataMessage, timeout=20)
+        received.setdefault(message.sender_identity, []).append(message.payload.decode())
+    assert received == {"ann": texts, "ned": texts, "pat": texts}
+    for sender in ("ann", "ned", "pat", "m0"):
+        for receiver in {"ann", "ned"} - {sender}:
+            wait_until(lambda: getattr(call, receiver).list_texts(sender, "t") == texts)
+        wait_until(lambda: sender == "pat" or list_own_texts(call.pat, sender, "t") == texts)
+    bot.leave().wait()
+    wait_until(lambda: call.ann.list_events("participantDisconnected")[-1:] == [["m0", None]])
+
+
+def test_lossy_data_reaches_only_its_recipients_and_a_failure_is_reported(call):
+    call.ann.publish_texts(["psst"], topic="private", reliable=False, destinationIdentities=["ned"])
+    wait_until(lambda: call.ned.list_texts("ann", "private") == ["psst"])
+    call.ann.publish_texts(["hello"], topic="private", destinationIdentities=["nobody"])
+    (failure,) = wait_until(lambda: call.ann.list_texts("", "listcast.data_failure"))
+    assert json.loads(failure)["recipients"] == ["nobody"]
+    assert call.rex.list_texts("ann", "private") == []
+
+
+def test_streams_and_rpc_work_between_sdks(call):
+    call.ned.run_script(
+        """room.localParticipant.registerRpcMethod("add", async ({ payload }) => payload + "!");
+        room.registerTextStreamHandler("file", async (reader) => {
+            globalThis.streamedText = await reader.readAll();
+        });"""
+    )
+    request = {"destinationIdentity": "ned", "method": "add", "payload": "hi"}
+    assert call.ann.run_script("return room.localParticipant.performRpc(values[0])", request) == "hi!"
+    text = random.Random(1).randbytes(50_000).hex()
+    call.ann.run_script("await room.localParticipant.sendText(values[0], { topic: 'file' })", text)
+    assert call.ned.wait_for_script("return globalThis.streamedText") == text
+
+
+def test_chat_of_the_react_components_reaches_our_page_and_back(call):
+    call.rex.wait_for_script("return document.querySelector('.lk-chat-form-input') !== null")
+    call.rex.run_script(
+        """document.querySelector(".lk-chat-form-input").value = "from rex";
+        document.querySelector(".lk-chat-form").requestSubmit();"""
+    )
+    call.pat.wait_for_text("#messages", "from rex")
+    receipt = call.pat.run_script("return room.localParticipant.sendText('from pat')")
+    assert receipt == {"undelivered": []}
+    call.ned.run_script("await room.localParticipant.sendText('from ned', { topic: 'lk.chat' })")
+    for text in ("from pat", "from ned"):
+        script = "return document.querySelector('.lk-chat-messages').textContent.includes(values[0])"
+        call.rex.wait_for_script(script, text)
+
+
+def test_mute_and_new_publication_reach_everyone(call):
+    call.ann.run_script("await room.localParticipant.setMicrophoneEnabled(false)")
+    wait_until(lambda: call.ned.list_events("trackMuted"))
+    tracks = "[...room.remoteParticipants.get('ann').tracks.values()]"
+    call.pat.wait_for_script(f"return {tracks}.some((track) => track.isMuted)")
+    call.ann.run_script(
+        """const participant = room.localParticipant;
+        await participant.setMicrophoneEnabled(true);
+        await participant.unpublishTrack(participant.getTrackPublication("camera").track);
+        await participant.setCameraEnabled(true, undefined, { videoCodec: "h264" });"""
+    )
+    for receiver in (call.ned, call.rex, call.pat):
+        receiver.wait_for_media("ann")
+    assert call.pat.read_statistic("ann", "camera", "mimeType") == "video/H264"
+
+
+def test_track_settings_select_a_layer_and_subscriptions_end_and_return(call):
+    camera = "room.remoteParticipants.get('rex').getTrackPublication('camera')"
+    read_height = f"return (await {camera}.track.getReceiverStats()).frameHeight === values[0]"
+    for quality, height in ((0, 180), (2, 360)):
+        call.ann.run_script(f"{camera}.setVideoQuality(values[0])", quality)
+        call.ann.wait_for_script(read_height, height)
+    publications = "room.remoteParticipants.get('rex').trackPublications"
+    for client in (call.ann, call.ned):
+        client.run_script(f"{publications}.forEach((entry) => entry.setSubscribed(false))")
+        wait_until(lambda: time.time() - client.list_media_times("rex", "video")[-1] > 0.5)
+        client.run_script(f"{publications}.forEach((entry) => entry.setSubscribed(true))")
+        client.wait_for_media("rex")
+
+
+def test_names_attributes_speakers_and_quality_are_reported(call):
+    ann = "room.remoteParticipants.get('ann')"
+    assert call.ned.run_script(f"return {ann}.name") == "Ann"
+    call.ann.run_script(
+        """await room.localParticipant.setName("Änn");
+        await room.localParticipant.setAttributes({ hand: "raised" });"""
+    )
+    call.ned.wait_for_script(f"return {ann}.name === 'Änn' && {ann}.attributes.hand === 'raised'")
+    with pytest.raises(ScriptError, match="profile"):
+        call.rex.run_script("await room.localParticipant.setName('Rex')")
+    call.ann.wait_for_script("return room.remoteParticipants.get('ned').isSpeaking")
+    call.rex.wait_for_script(f"return ['good', 'excellent'].includes({ann}.connectionQuality)")
+
+
+@pytest.mark.parametrize("scenario", ["signal-reconnect", "full-reconnect"])
+def test_reconnection_to_the_same_gateway(call, scenario):
+    count = len(call.ann.list_events("reconnected"))
+    call.ann.run_script("await room.simulateScenario(values[0])", scenario)
+    wait_until(lambda: len(call.ann.list_events("reconnected")) > count)
+    call.ann.wait_for_media("ned")
+    call.ned.wait_for_media("ann")
+    call.ann.publish_texts(["back"], topic=scenario)
+    wait_until(lambda: call.ned.list_texts("ann", scenario) == ["back"])
+
+
+def test_refusals_name_their_cause(call):
+    script = """const room = new livekit.Room(values[2]);
+        await room.connect(values[0], values[1]).then(() => room.disconnect());"""
+    token = call.create_livekit_token("eve")
+    cases = [
+        (token, {"singlePeerConnection": False}, "single peer connection"),
+        (token[:-4] + "AAAA", {}, "invalid_token"),
+        (call.create_livekit_token("eve", {"exp": 1_700_000_000}), {}, "expired"),
+    ]
+    for case_token, options, cause in cases:
+        with pytest.raises(ScriptError, match=cause):
+            call.ann.run_script(script, call.get_url(), case_token, options)

@@ -1,0 +1,130 @@
+"""The promises to LiveKit's SDKs while nodes fail, checked from the clients' records."""
+
+import contextlib
+import json
+import signal
+import time
+
+import pytest
+
+from harness.local_cluster import wait_until
+from livekit_clients import LiveKitMeeting, ScriptError
+
+GATEWAYS = ("site-0-gateway-0", "site-1-gateway-0")
+SEND_COUNTER_SCRIPT = """
+    let count = 0;
+    const send = () => room.localParticipant.publishData(
+        new TextEncoder().encode(String(count++)), { reliable: true, topic: "counter" });
+    const timer = setInterval(() => send().catch(() => {}), 50);
+    globalThis.stopCounter = () => (clearInterval(timer), count);"""
+
+
+@pytest.fixture
+def call(make_cluster, tmp_path, livekit_packages):
+    """livekit-client (ann) and rtc-node (ned) behind a load balancer, and rtc-node (wes) elsewhere."""
+    cluster = make_cluster(site_count=2, gateways_per_site=1)
+    cluster.start_all()
+    with LiveKitMeeting(cluster, tmp_path.name, livekit_packages) as meeting:
+        url = meeting.start_load_balancer(*GATEWAYS)
+        meeting.clients = {
+            "ann": meeting.start_browser_client(),
+            "ned": meeting.start_node_client(),
+            "wes": meeting.start_node_client(),
+        }
+        for identity, client in meeting.clients.items():
+            token = meeting.create_livekit_token(identity)
+            client.connect_room(meeting.get_url("site-1") if identity == "wes" else url, token)
+            client.publish_media()
+        wait_for_all_media(meeting)
+        yield meeting
+
+
+def list_flows(call):
+    return [(sender, name) for sender in call.clients for name in call.clients if sender != name]
+
+
+def wait_for_all_media(call):
+    for sender, receiver in list_flows(call):
+        call.clients[receiver].wait_for_media(sender)
+
+
+def measure_gaps(call, start_time):
+    """Returns the longest gap of each video. Chromium's fake microphone is mostly silent."""
+    wait_for_all_media(call)
+    gaps = {
+        (sender, receiver): call.clients[receiver].measure_longest_gap(sender, "video", start_time)
+        for sender, receiver in list_flows(call)
+    }
+    print({flow: round(gap, 2) for flow, gap in gaps.items()})
+    return gaps
+
+
+def signal_directory(call, signal_number):
+    for name in call.cluster.read_nodes("directory"):
+        call.cluster.processes[name].send_signal(signal_number)
+
+
+@pytest.mark.parametrize(
+    "signal_number, has_directory, limit",
+    [(signal.SIGKILL, False, 2), (signal.SIGSTOP, True, 4), (signal.SIGTERM, True, 2)],
+    ids=["killed_without_directory", "paused", "drained"],
+)
+def test_clients_continue_at_another_gateway(call, signal_number, has_directory, limit):
+    for client in call.clients.values():
+        client.run_script(SEND_COUNTER_SCRIPT)
+    time.sleep(1.5)  # A record follows a change within a second.
+    if not has_directory:
+        signal_directory(call, signal.SIGSTOP)
+    start_time = time.time()
+    call.cluster.processes[GATEWAYS[0]].send_signal(signal_number)
+    for identity in ("ann", "ned"):
+        wait_until(lambda: call.clients[identity].list_events("reconnected"))
+    call.cluster.processes[GATEWAYS[0]].send_signal(signal.SIGCONT)
+    assert max(measure_gaps(call, start_time).values()) <= limit
+
+    counts = {name: client.run_script("return stopCounter()") for name, client in call.clients.items()}
+    for sender, receiver in list_flows(call):
+        client = call.clients[receiver]
+        wait_until(lambda: str(counts[sender] - 1) in client.list_texts(sender, "counter"))
+        numbers = [int(text) for text in client.list_texts(sender, "counter")]
+        assert numbers == sorted(set(numbers))
+        if sender == "wes":
+            assert len(numbers) == counts[sender]
+        else:
+            failures = call.clients[sender].list_texts("", "listcast.data_failure")
+            assert {"reason": "interrupted"} in map(json.loads, failures)
+        assert client.list_events("participantDisconnected") == []
+        assert client.list_events("trackUnpublished") == []
+
+
+def test_relay_failures_cost_under_a_second_and_joins_are_refused_without_the_directory(call):
+    signal_directory(call, signal.SIGSTOP)
+    start_time = time.time()
+    call.cluster.processes["site-0-relay-0"].send_signal(signal.SIGKILL)
+    call.cluster.processes["site-1-relay-1"].send_signal(signal.SIGSTOP)
+    script = "await new livekit.Room().connect(...values, { maxRetries: 0 })"
+    with pytest.raises(ScriptError, match="directory_unavailable|outcome_unknown"):
+        call.clients["ann"].run_script(script, call.get_url(), call.create_livekit_token("eve"))
+    assert max(measure_gaps(call, start_time).values()) <= 1
+    assert all(client.list_events("reconnected") == [] for client in call.clients.values())
+
+
+def test_kick_ends_media_and_revokes_only_the_old_token(call):
+    ann, wes = call.clients["ann"], call.clients["wes"]
+    old_token = call.create_livekit_token("ann")
+    refreshed_token = ann.run_script("return room.engine.token")
+    call.cluster.run_command("call", "kick", call.name, "ann")
+    kick_time = time.time()
+    wait_until(lambda: ann.list_events("disconnected") == [[4]])  # PARTICIPANT_REMOVED
+    wait_until(lambda: wes.list_events("participantDisconnected"))
+    with pytest.raises(ScriptError, match="invalid_token"):
+        ann.connect_room(call.get_url(), old_token)
+    with contextlib.suppress(ScriptError):
+        ann.connect_room(call.get_url(), refreshed_token)
+    ann.wait_for_script("return room.state === 'disconnected'")
+    time.sleep(max(0, kick_time + 2.5 - time.time()))
+    for sender, receiver in (("ann", wes), ("wes", ann)):
+        assert receiver.list_media_times(sender, "video", kick_time + 2) == []
+
+    ann.connect_room(call.get_url(), call.create_livekit_token("ann"))
+    ann.wait_for_media("wes")
