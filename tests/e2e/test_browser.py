@@ -195,12 +195,8 @@ def test_call_uses_tcp_when_udp_is_blocked(
 
 def select_layer(page: MeetingPage, identity: str, layer: int, expected_height: int) -> None:
     script = "room.remoteParticipants.get(values[0]).setVideoPreference({ maxLayer: values[1] })"
-
-    def has_expected_height() -> bool:
-        page.run_script(script, identity, layer)  # Each layout change replaces the preference.
-        return page.read_statistic(identity, "camera", "frameHeight") == expected_height
-
-    wait_until(has_expected_height)
+    page.run_script(script, identity, layer)
+    wait_until(lambda: page.read_statistic(identity, "camera", "frameHeight") == expected_height)
 
 
 def test_receiver_switches_simulcast_layers_of_both_codecs(meeting: Meeting) -> None:
@@ -215,6 +211,37 @@ def test_receiver_switches_simulcast_layers_of_both_codecs(meeting: Meeting) -> 
         wait_until(lambda: bob.read_statistic("ann", "camera", "mimeType") == f"video/{codec}")
         select_layer(bob, "ann", 0, 180)
         select_layer(bob, "ann", 1, 360)
+
+
+def wait_for_uploaded_layers(page: MeetingPage, expected_rids: list[str]) -> None:
+    script = """
+        const publication = room.localParticipant.trackPublications.get("camera");
+        const readCounts = async () => new Map([...(await publication.getRTCStatsReport()).values()]
+            .filter(({ type }) => type === "outbound-rtp").map((row) => [row.rid, row.framesSent]));
+        const previous = await readCounts();
+        await new Promise((resolve) => setTimeout(resolve, 300));
+        return [...await readCounts()].filter(([rid, count]) => count > previous.get(rid))
+            .map(([rid]) => rid).sort();"""
+    wait_until(lambda: page.run_script(script) == expected_rids)
+
+
+def test_sender_uploads_only_the_layers_that_a_visible_element_needs(meeting: Meeting) -> None:
+    meeting.video_constraints = {"width": 640, "height": 360, "frameRate": 10}
+    meeting.open_lobby(ann := meeting.start_chromium(), "ann")
+    ann.run_script(MAINTAIN_RESOLUTION_SCRIPT)
+    ann.click_button("#join")
+    bob = meeting.join_call(meeting.start_chromium(allows_devices=False), "bob", "site-1")
+    bob.wait_for_media("ann")
+    set_style = "document.querySelector('.remote video').style.cssText = values[0]"
+    for style, rids, height in (("width: 200px; height: 100px", ["h"], 180),
+                                ("width: 1000px; height: 600px", ["f", "h"], 360),
+                                ("display: none", [], 360),
+                                ("width: 200px; height: 100px", ["h"], 180)):
+        start_time = time.monotonic()
+        bob.run_script(set_style, style)
+        wait_for_uploaded_layers(ann, rids)
+        wait_until(lambda: bob.read_statistic("ann", "camera", "frameHeight") == height)
+        print(f"{style}: {time.monotonic() - start_time:.2f} s")
 
 
 def test_page_explains_denied_camera_full_call_and_unreachable_service(meeting: Meeting) -> None:

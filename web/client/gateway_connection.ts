@@ -218,7 +218,7 @@ export class GatewayConnection {
     const nowMs = this.host.getTimeMs();
     const encodings = [...this.media.senders.keys()]
       .filter(({ track, isMuted }) => track.kind === "video" && !isMuted)
-      .flatMap((publication) => publication.listEncodings());
+      .flatMap((publication) => this.media.listEncodings(publication));
     if (!this.prober.isProbeDue(nowMs, estimate, encodings)) return;
     this.negotiation = "pending";
     this.offerTimeMs = nowMs;
@@ -253,6 +253,10 @@ export class GatewayConnection {
     if (message.type === "joined") this.isJoined = true;
     if (message.type === "confirm_join") this.sendMessage({ type: "join_confirmation" });
     if (message.type === "state_applied") this.appliedVersion = message.version;
+    if (message.type === "layer_demand") {
+      this.media.setLayerDemand(message.publications);
+      return this.catchFailure(this.media.updateSenders());
+    }
     if (message.type === "answer") {
       await this.media.applyAnswer(message);
       if (!this.finishNegotiation()) return;

@@ -104,7 +104,9 @@ export class MediaConnection {
   /** A standby connection encodes nothing. */
   isSending = false;
   private readonly silentReceivers: RTCRtpTransceiver[];
-  private readonly appliedBitrates = new WeakMap<RTCRtpSender, number | undefined>();
+  private readonly appliedEncodings = new WeakMap<RTCRtpSender, string>();
+  // The layers that some member receives. All are sent without an entry.
+  private readonly neededLayers = new WeakMap<LocalTrackPublication, boolean[] | undefined>();
   private readonly idleDetectors = new WeakMap<RTCRtpSender, IdleSourceDetector>();
   private stoppedTransceiverCount = 0;
   private hasNewReceivers = false;
@@ -164,7 +166,22 @@ export class MediaConnection {
     return this.isFirefox();
   }
 
-  /** Applies the publications' current tracks and bit rate limits, which needs no offer. */
+  setLayerDemand(demands: { mid: string; needed_layers: boolean[] }[]): void {
+    for (const [publication, transceiver] of this.senders) {
+      const demand = demands.find(({ mid }) => mid === transceiver.mid);
+      this.neededLayers.set(publication, demand?.needed_layers);
+    }
+  }
+
+  listEncodings(publication: LocalTrackPublication): RTCRtpEncodingParameters[] {
+    const neededLayers = this.neededLayers.get(publication);
+    return publication.listEncodings().map((encoding, layer) => ({
+      ...encoding,
+      active: encoding.active && (neededLayers?.[layer] ?? true),
+    }));
+  }
+
+  /** Applies the publications' current tracks, limits and layers, which needs no offer. */
   updateSenders(): Promise<void> {
     // setParameters fails while another call is pending.
     return (this.senderUpdate = this.senderUpdate.then(async () => {
@@ -206,7 +223,7 @@ export class MediaConnection {
     const markPausedLayers = (section: string): string => {
       const mid = /^a=mid:(\S+)/m.exec(section)?.[1];
       const [publication] = [...this.senders].find(([, sender]) => sender.mid === mid) ?? [];
-      const encodings = publication?.listEncodings() ?? [];
+      const encodings = publication ? this.listEncodings(publication) : [];
       const markLayer = (_: string, rid: string): string =>
         encodings.some((encoding) => encoding.rid === rid && !encoding.active) ? `~${rid}` : rid;
       return section.replace(
@@ -282,10 +299,11 @@ export class MediaConnection {
     try {
       if (this.isSending && sender.track !== publication.track)
         await sender.replaceTrack(publication.track);
-      if (this.appliedBitrates.get(sender) === publication.maxBitrate) return;
-      this.appliedBitrates.set(sender, publication.maxBitrate);
+      const encodings = this.listEncodings(publication);
+      if (this.appliedEncodings.get(sender) === JSON.stringify(encodings)) return;
+      this.appliedEncodings.set(sender, JSON.stringify(encodings));
       const parameters = sender.getParameters();
-      publication.listEncodings().forEach(({ active, maxBitrate }, index) => {
+      encodings.forEach(({ active, maxBitrate }, index) => {
         Object.assign(parameters.encodings[index] ?? {}, { active, maxBitrate });
       });
       await sender.setParameters(parameters);
@@ -297,11 +315,12 @@ export class MediaConnection {
 
   private addSender(publication: LocalTrackPublication): RTCRtpTransceiver {
     const { track, videoCodec } = publication;
+    this.neededLayers.delete(publication);
     const transceiver = this.peerConnection.addTransceiver(this.isSending ? track : track.kind, {
       direction: "sendonly",
       sendEncodings: publication.listEncodings(),
     });
-    this.appliedBitrates.set(transceiver.sender, publication.maxBitrate);
+    this.appliedEncodings.set(transceiver.sender, JSON.stringify(publication.listEncodings()));
     this.idleDetectors.set(transceiver.sender, new IdleSourceDetector());
     this.host.options.configureSender?.(transceiver.sender, publication);
     return selectCodecs(transceiver, this.listCodecs([videoCodec]));

@@ -123,6 +123,7 @@ export type GatewayMessage =
   | { type: "state_applied"; version: number }
   | ({ type: "grants"; roster_version: number } & Grants)
   | { type: "participants"; roster_version: number; participants: ParticipantDescription[] }
+  | { type: "layer_demand"; publications: { mid: string; needed_layers: boolean[] }[] }
   | { type: "speakers"; member_ids: number[] }
   | { type: "quality"; members: QualityReport[] }
   | { type: "messages"; messages: IncomingMessage[] }

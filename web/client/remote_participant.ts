@@ -1,5 +1,7 @@
 import { checkText, LIMITS } from "./protocol.js";
 import type { DesiredState, QualityReport, TrackDescription, TrackKind } from "./protocol.js";
+import { VideoDemandObserver } from "./video_demand.js";
+import type { VideoDemand } from "./video_demand.js";
 
 function getSource({ kind, label }: TrackDescription): string {
   return label || (kind === "audio" ? "microphone" : "camera");
@@ -15,6 +17,7 @@ export class RemoteTrack {
   private receiver?: RTCRtpReceiver;
   private readonly codec: string;
   private readonly elements = new Set<HTMLMediaElement>();
+  private demandObserver?: VideoDemandObserver;
 
   /** @internal */
   constructor(
@@ -43,12 +46,19 @@ export class RemoteTrack {
     return this.receiver?.getStats();
   }
 
-  /** Plays the track in `element`, or in a new one. */
+  /** Plays the track in `element`, or in a new one. Video follows the element's size and visibility. */
   attach(element: HTMLMediaElement = document.createElement(this.kind)): HTMLMediaElement {
     this.elements.add(element);
     element.autoplay = true;
     // Browsers let a muted element play without a user's gesture.
-    if (this.kind === "video") element.muted = true;
+    if (this.kind === "video") {
+      element.muted = true;
+      this.demandObserver ??= new VideoDemandObserver(
+        () => this.isMuted,
+        () => this.participant.handleDemandChange(),
+      );
+      this.demandObserver.addElement(element as HTMLVideoElement);
+    }
     element.setAttribute("playsinline", "");
     element.srcObject = this.mediaStreamTrack ? new MediaStream([this.mediaStreamTrack]) : null;
     void this.playElements();
@@ -60,7 +70,18 @@ export class RemoteTrack {
     const elements = [...this.elements];
     this.elements.clear();
     for (const element of elements) element.srcObject = null;
+    this.demandObserver?.close();
+    this.demandObserver = undefined;
+    this.participant.handleDemandChange();
     return elements;
+  }
+
+  /**
+   * Without an element, the application uses the track in a way that is unknown here.
+   * @internal
+   */
+  getDemand(): VideoDemand {
+    return this.demandObserver?.demand ?? { isVisible: true, maxLayer: Infinity };
   }
 
   /** @internal */
@@ -91,6 +112,7 @@ export class RemoteTrack {
   }
 }
 
+/** Without `enabled` and `maxLayer`, the attached elements decide those. */
 export interface VideoPreference {
   enabled?: boolean;
   /** The highest simulcast layer; 0 is the lowest quality. */
@@ -159,13 +181,23 @@ export class RemoteParticipant {
   }
 
   /** @internal */
+  handleDemandChange(): void {
+    this.host.handleStateChange();
+  }
+
+  /** @internal */
   describeState(receivedSequence: number): DesiredState["members"][number] {
+    const demands = [...this.tracks.values()]
+      .filter(({ kind }) => kind === "video")
+      .map((track) => track.getDemand());
+    const isHidden = demands.length > 0 && !demands.some(({ isVisible }) => isVisible);
+    const layer = Math.max(...demands.map(({ maxLayer }) => maxLayer));
     const { enabled, maxLayer, priority } = this.videoPreference ?? {};
     return {
       member_id: this.memberId,
       received_sequence: receivedSequence,
-      video_enabled: enabled ?? undefined,
-      max_layer: maxLayer ?? undefined,
+      video_enabled: enabled ?? (isHidden ? false : undefined),
+      max_layer: maxLayer ?? (Number.isFinite(layer) ? layer : undefined),
       priority: priority ?? undefined,
     };
   }

@@ -10,8 +10,6 @@ import { createElement, getElement } from "./elements.js";
 import { getDisplayName } from "./invitation.js";
 
 const ASPECT_RATIO = 16 / 9;
-// The widest picture, in CSS pixels, that each of the lower simulcast layers is used for.
-const MAX_LAYER_WIDTHS = [400, 800];
 const TILE_EVENTS = [
   "connected",
   "reconnecting",
@@ -32,8 +30,8 @@ const TILE_EVENTS = [
 
 const grid = getElement("grid");
 
-/** Selects the column count that gives the largest pictures, and the layer for their size. */
-function updateLayout(room: Room): void {
+/** Selects the column count that gives the largest pictures. */
+function updateLayout(): void {
   const tileCount = grid.querySelectorAll(".tile:not(.screen)").length;
   const height = grid.clientHeight / (grid.querySelector(".screen:not([hidden])") ? 5 : 1);
   const getPictureWidth = (count: number): number =>
@@ -43,9 +41,6 @@ function updateLayout(room: Room): void {
     if (getPictureWidth(count) > getPictureWidth(columnCount)) columnCount = count;
   }
   grid.style.setProperty("--column-count", String(columnCount));
-  if (grid.clientWidth === 0) return;
-  const maxLayer = MAX_LAYER_WIDTHS.filter((width) => width < getPictureWidth(columnCount)).length;
-  for (const sender of room.remoteParticipants.values()) sender.setVideoPreference({ maxLayer });
 }
 
 interface TileState {
@@ -116,7 +111,7 @@ export function bindGrid(room: Room): void {
         track.isMuted || ("tracks" in owner && !owner.isSubscribed);
     }
     grid.classList.toggle("stale", room.state === "reconnecting");
-    updateLayout(room);
+    updateLayout();
   };
   const addPlayer = (
     track: RemoteTrack | LocalTrackPublication,
@@ -166,5 +161,5 @@ export function bindGrid(room: Room): void {
       }
     });
   for (const name of TILE_EVENTS) room.on(name, updateTiles);
-  new ResizeObserver(() => updateLayout(room)).observe(grid);
+  new ResizeObserver(updateLayout).observe(grid);
 }
