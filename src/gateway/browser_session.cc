@@ -268,7 +268,7 @@ void BrowserSession::handle_tick() {
 
   const TimePoint receive_time = media_.get_ice_session().get_receive_time();
   if (now_ >= heartbeat_time_) {
-    heartbeat_time_ = now_ + MediaConnection::kHeartbeatInterval;
+    heartbeat_time_ = get_next_tick(now_, MediaConnection::kHeartbeatInterval);
     if (client_ && !is_backlogged()) {
       send_heartbeat();
       if (const auto demand = media_.get_local_tracks().update_demand(now_, client_->core))

@@ -1,6 +1,7 @@
 #include "gateway/call_member.h"
 
 #include "gateway/resumption_record.h"
+#include "gateway/timer_queue.h"
 
 namespace listcast::gateway {
 namespace {
@@ -136,7 +137,7 @@ void CallMember::handle_timeout(TimePoint now) {
     if (can_report()) report_changes();
   }
   if (now < report_time_) return;
-  report_time_ = now + kReportInterval;
+  report_time_ = get_next_tick(now, kReportInterval);
   if (core_.get_state() != MembershipState::kJoined) return;
   update_downlink_limit();
   request_idle_keyframes();

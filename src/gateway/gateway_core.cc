@@ -80,7 +80,7 @@ void GatewayCore::start_round(TimePoint now, Duration previous_duration) {
   resources_->admission.start_round(previous_duration > VideoScheduler::kMaxRoundDuration);
   resources_->video.run_round(now, previous_duration);
   if (now >= load_time_) {
-    load_time_ = now + kLoadInterval;
+    load_time_ = get_next_tick(now, kLoadInterval);
     measure_load(now);
     send_drain_notices(now);
   }

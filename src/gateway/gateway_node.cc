@@ -20,8 +20,10 @@
 #include "io/clock.h"
 #include "io/clock_id.h"
 #include "io/cpu_affinity.h"
+#include "io/huge_pages.h"
 #include "io/process_resources.h"
 #include "io/signal_reader.h"
+#include "io/thread_priority.h"
 #include "node/interface_monitor.h"
 
 namespace listcast::gateway {
@@ -30,6 +32,9 @@ namespace {
 // Spans a poll of the monitors, which would otherwise take the exit for a crash.
 constexpr Duration kMinDrainDuration = 2s;
 constexpr Duration kDrainPollInterval = 50ms;
+// Huge pages save a loaded gateway about 3% (journal/gateway-event-loop.md).
+constexpr Duration kCollapseInterval = 1s;
+constexpr double kMinCollapseUtilization = 0.1;
 
 size_t choose_thread_count(const GatewayOptions& options) {
   return options.thread_count.value_or(std::min(
@@ -70,6 +75,8 @@ class GatewayNode {
       request_drain();
       return http::make_json_response({{"draining", true}});
     });
+    // A media thread then passes all messages of a round to the HTTP thread at once.
+    io::disable_wakeup_preemption();
     public_server_.start();
     admin_server_.start();
     spdlog::info("gateway {} serves browsers on {}", get_node().name,
@@ -79,6 +86,7 @@ class GatewayNode {
   void run() {
     for (TimePoint now; !should_stop(now); now = io::read_clock()) {
       if (now >= sample_time_) sample_telemetry();
+      if (now >= collapse_time_) collapse_memory(now);
       loop_.run_once(
           std::min(sample_time_, stop_time_ == kNever ? kNever : now + kDrainPollInterval));
     }
@@ -157,6 +165,12 @@ class GatewayNode {
       thread.get_socket().set_transmit_confirmation(interfaces.confirmed_batch_size);
       thread.get_socket().set_queue_drop_reporting(interfaces.reported_batch_size);
     });
+  }
+
+  void collapse_memory(TimePoint now) {
+    collapse_time_ = now + kCollapseInterval;
+    if (get_status().load.utilization.total > kMinCollapseUtilization)
+      io::collapse_resident_memory();
   }
 
   // These three are thread-safe.
@@ -250,6 +264,7 @@ class GatewayNode {
   // InterfaceSample::confirmed_batch_size and reported_batch_size, as the sockets have them.
   std::pair<size_t, size_t> batch_sizes_;
   TimePoint sample_time_;
+  TimePoint collapse_time_;
   SdkService sdk_service_;
   http::Server public_server_;
   admin::AdminServer admin_server_;

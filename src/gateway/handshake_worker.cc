@@ -1,11 +1,11 @@
 #include "gateway/handshake_worker.h"
 
-#include <sched.h>
 #include <unistd.h>
 
 #include <algorithm>
 
 #include "io/clock.h"
+#include "io/thread_priority.h"
 
 namespace listcast::gateway {
 namespace {
@@ -13,14 +13,6 @@ namespace {
 // Linux then gives the thread a quarter of a processor that the media thread saturates.
 constexpr int kNiceIncrement = 5;
 constexpr Duration kHoldPollInterval = 10ms;
-
-// Both calls affect only the calling thread, and need no privilege.
-void lower_thread_priority() {
-  // A batch thread that wakes preempts no other.
-  const sched_param parameters{};
-  if (sched_getscheduler(0) == SCHED_OTHER) sched_setscheduler(0, SCHED_BATCH, &parameters);
-  std::ignore = nice(kNiceIncrement);
-}
 
 }  // namespace
 
@@ -125,7 +117,9 @@ std::optional<HandshakeWorker::Entry> HandshakeWorker::take_entry(const std::sto
 
 void HandshakeWorker::run_jobs(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "handshakes");
-  lower_thread_priority();
+  io::disable_wakeup_preemption();
+  // It affects only this thread.
+  std::ignore = nice(kNiceIncrement);
   while (const std::optional<Entry> entry = take_entry(stop)) {
     if (entry->strand) {
       post_result_([strand = entry->strand, result = entry->job()] {

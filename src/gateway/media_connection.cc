@@ -109,12 +109,13 @@ void MediaConnection::handle_dtls_result(TimePoint now, const DtlsServer::Result
 
 void MediaConnection::handle_timeout(TimePoint now) {
   if (now >= keepalive_time_) {
-    keepalive_time_ = now + kHeartbeatInterval;
+    keepalive_time_ = get_next_tick(now, kHeartbeatInterval);
     if (!has_sent_datagram_) connection_.send_keepalive();
   }
   if (!connection_.is_connected()) dtls_.handle_timeout(now);
   connection_.handle_timeout(now);
-  if (std::exchange(has_sent_datagram_, false)) keepalive_time_ = now + kHeartbeatInterval;
+  if (std::exchange(has_sent_datagram_, false))
+    keepalive_time_ = get_next_tick(now, kHeartbeatInterval);
 }
 
 TimePoint MediaConnection::get_next_deadline() const {

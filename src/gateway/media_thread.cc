@@ -100,10 +100,12 @@ void MediaThread::post_connection(IceTcpConnection connection) {
 
 void MediaThread::run_round() {
   const TimePoint sleep_time = io::read_clock();
-  std::this_thread::sleep_for(round_time_ + kMinRoundInterval - sleep_time);
+  if (!is_input_sparse_) std::this_thread::sleep_for(round_time_ + kMinRoundInterval - sleep_time);
   round_time_ = io::read_clock();
   sleep_duration_ += round_time_ - sleep_time;
+  const Duration wait_duration = loop_.get_wait_duration();
   loop_.run_once(std::min(status_time_, core_->get_next_deadline()));
+  is_input_sparse_ = loop_.get_wait_duration() - wait_duration > kMinRoundInterval;
 
   const TimePoint now = io::read_clock();
   const TimePoint busy_time = now - get_idle_duration();
@@ -177,7 +179,7 @@ void MediaThread::update_status() {
   status.socket_overflow_count = read_overflow_count() + port_overflow_count_;
   status.transferred_datagram_count = transferred_datagram_count_;
   status.update_time = io::read_clock();
-  status_time_ = status.update_time + kStatusInterval;
+  status_time_ = get_next_tick(status.update_time, kStatusInterval);
   pool_.get_placement().set_load(index_, status.load.utilization.total, status.admits_joins);
   const std::lock_guard lock(status_mutex_);
   status_ = std::move(status);

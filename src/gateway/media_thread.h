@@ -86,6 +86,8 @@ class MediaThread final : private Host {
   // Of all ports to the cluster.
   uint64_t port_overflow_count_ = 0;
   TimePoint round_time_;
+  // Whether the latest round has waited long for its input. A sleep would then only add a wakeup.
+  bool is_input_sparse_ = false;
   Duration sleep_duration_{};
   // The start of the latest round, on a clock that stops while the thread is idle.
   TimePoint busy_time_;

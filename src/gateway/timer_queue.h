@@ -8,6 +8,12 @@
 
 namespace listcast::gateway {
 
+// Returns the next time of a periodic task, at most `interval` after `now`. All such tasks share a
+// few instants, so that one wakeup serves many. `interval` is a multiple of 20 ms.
+inline TimePoint get_next_tick(TimePoint now, Duration interval) {
+  return now + interval - now.time_since_epoch() % 20ms;
+}
+
 // Runs timers in rounds, so that an object handles all input of a round at once. Sans-I/O.
 class TimerQueue {
  public:
