@@ -128,6 +128,16 @@ void BrowserSession::handle_layer_change(TimePoint now) {
   if (client_) media_.get_local_tracks().update_tracks(now, client_->core);
 }
 
+void BrowserSession::handle_undecodable_video(webrtc::SourceId source, const std::string& cause) {
+  send_error({"undecodable_video", fmt::format("track {} of member {} cannot be played: {}",
+                                               source.track_id, source.member_id, cause)},
+             "", false);
+}
+
+void BrowserSession::handle_rotation(webrtc::SourceId source, int degrees) {
+  send_event(RotationEvent{source.member_id, source.track_id, degrees});
+}
+
 void BrowserSession::send_event(const Event& event) {
   if (state_ == State::kClosed) return;
   signaling_->handle_event(now_, event);

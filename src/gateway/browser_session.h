@@ -102,6 +102,8 @@ class BrowserSession final : MediaConnection::Handler,
                     PacketFlags flags) override;
   void handle_keyframe_request(TimePoint now, webrtc::SourceId track) override;
   void handle_layer_change(TimePoint now) override;
+  void handle_undecodable_video(webrtc::SourceId source, const std::string& cause) override;
+  void handle_rotation(webrtc::SourceId source, int degrees) override;
   void send_event(const Event& event) override;
   void send_error(const SignalingError& error, std::string_view request_type,
                   bool is_fatal) override;

@@ -42,6 +42,8 @@ class Host {
   virtual std::unique_ptr<ClusterPort> open_cluster_port(bool is_dual_stack,
                                                          ClusterPort::Handler handler) = 0;
 
+  // See list_alternative_addresses.
+  virtual std::vector<SocketAddress> get_alternative_addresses() const { return {}; }
   // Sends from the gateway's media address.
   virtual DatagramSink& get_browser_sink(bool is_tcp) = 0;
   // A session of this core has authenticated `route`, whose datagrams belong to this core from now

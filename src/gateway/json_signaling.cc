@@ -156,6 +156,13 @@ json describe(const LayerDemandEvent& event) {
   return {{"type", "layer_demand"}, {"publications", std::move(publications)}};
 }
 
+json describe(const RotationEvent& event) {
+  return {{"type", "rotation"},
+          {"member_id", event.member_id},
+          {"track_id", event.track_id},
+          {"degrees", event.degrees}};
+}
+
 json describe(const ReceiptsEvent& event) {
   return {{"type", "receipts"}, {"receipts", describe_list(event.receipts)}};
 }

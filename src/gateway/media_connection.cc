@@ -17,7 +17,8 @@ MediaConnection::MediaConnection(TimePoint now, CoreResources& resources, Handle
       ice_(now, resources.ice, resources.random, *this),
       connection_(
           {resources.config->node.media_address.advertised, ice_.get_username_fragment(),
-           ice_.get_password(), resources.dtls->get_fingerprint()},
+           ice_.get_password(), resources.dtls->get_fingerprint(),
+           resources.host.get_alternative_addresses()},
           [this](ByteView batch, size_t datagram_size) {
             has_sent_datagram_ = true;
             ice_.send_batch(batch, datagram_size);

@@ -1,5 +1,6 @@
 #include "gateway/media_thread.h"
 
+#include "gateway/media_addresses.h"
 #include "gateway/media_thread_pool.h"
 #include "gateway/video_scheduler.h"
 #include "io/clock.h"
@@ -55,6 +56,7 @@ MediaThread::MediaThread(MediaThreadPool& pool, size_t index, const CoreOptions&
     : pool_(pool),
       index_(index),
       worker_(std::bind_front(&io::EventLoop::post, &loop_)),
+      alternative_addresses_(list_alternative_addresses(options.config->node.media_address)),
       socket_(options.config->node.media_address.get_listen_address(),
               {.records_arrival_time = true,
                .advertised_address = options.config->node.media_address.advertised,

@@ -51,6 +51,9 @@ class MediaThread final : private Host {
   WallTime get_wall_time() const override;
   std::unique_ptr<ClusterPort> open_cluster_port(bool is_dual_stack,
                                                  ClusterPort::Handler handler) override;
+  std::vector<SocketAddress> get_alternative_addresses() const override {
+    return alternative_addresses_;
+  }
   DatagramSink& get_browser_sink(bool is_tcp) override;
   bool add_route(const IceRoute& route) override;
   void remove_route(const IceRoute& route) override;
@@ -73,6 +76,7 @@ class MediaThread final : private Host {
   io::EventLoop loop_;
   SystemRandom random_;
   HandshakeWorker worker_;
+  const std::vector<SocketAddress> alternative_addresses_;
   io::UdpSocket socket_;
   IceTcpConnections tcp_connections_;
   RouteTable::Cache routes_;

@@ -157,6 +157,14 @@ struct LayerDemandEvent {
   std::vector<PublicationDemand> publications;
 };
 
+// The browser has to turn a video itself, because it has not negotiated the orientation extension.
+struct RotationEvent {
+  uint32_t member_id = 0;
+  uint8_t track_id = 0;
+  // Clockwise.
+  int degrees = 0;
+};
+
 struct Receipt {
   uint32_t member_id = 0;
   // Of the newest message that it has confirmed. Absent if it receives none.
@@ -247,8 +255,8 @@ using Event =
     std::variant<GatewaysEvent, JoinedEvent, RedirectEvent, ConfirmJoinEvent, ProbeResultEvent,
                  StandbyReadyEvent, LeftEvent, AnswerEvent, ResumptionEvent, HeartbeatEvent,
                  ErrorEvent, StateAppliedEvent, GrantsEvent, ParticipantsEvent, SpeakersEvent,
-                 LayerDemandEvent, ReceiptsEvent, MessagesEvent, QualityEvent, TokenResultEvent,
-                 ReachableEvent, PartitionedEvent, DataEvent, DataResultEvent, RequestResultEvent,
-                 ConnectedEvent, TransportDataEvent>;
+                 LayerDemandEvent, RotationEvent, ReceiptsEvent, MessagesEvent, QualityEvent,
+                 TokenResultEvent, ReachableEvent, PartitionedEvent, DataEvent, DataResultEvent,
+                 RequestResultEvent, ConnectedEvent, TransportDataEvent>;
 
 }  // namespace listcast::gateway

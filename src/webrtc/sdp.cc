@@ -153,6 +153,8 @@ std::vector<PayloadFormat> read_formats(const sdp_media_t& media) {
     }
     if (codec->kind == TrackKind::kAudio) {
       format.parameters = "minptime=10;useinbandfec=1;usedtx=1";
+      // RFC 7587, section 7. Stereo doubles the bit rate, so only a stereo source is asked for it.
+      if (find_parameter(parameters[type], "sprop-stereo") == "1") format.parameters += ";stereo=1";
       const auto* red = std::ranges::find(parameters, fmt::format("{0}/{0}", type));
       if (red != parameters.end()) format.red_payload_type = red - parameters.begin();
     }
@@ -311,6 +313,21 @@ std::string format_section(const MediaSection& section, const SectionAnswer& ans
       format_direction(section, answer));
 }
 
+// RFC 8839, section 5.1. Every UDP candidate outranks every TCP one.
+std::string format_candidates(const LocalTransport& transport) {
+  std::vector<SocketAddress> addresses = transport.alternative_addresses;
+  addresses.insert(addresses.begin(), transport.address);
+  std::string text;
+  for (size_t index = 0; index < addresses.size(); ++index) {
+    text += fmt::format(
+        "a=candidate:{2} 1 udp {4} {0} {1} typ host\r\n"
+        "a=candidate:{3} 1 tcp {5} {0} {1} typ host tcptype passive\r\n",
+        addresses[index].get_host(), addresses[index].port, 2 * index + 1, 2 * index + 2,
+        2130706431 - 256 * index, 1010827263 - 256 * index);
+  }
+  return text + "a=end-of-candidates\r\n";
+}
+
 }  // namespace
 
 const MediaSection& Offer::get_section(std::string_view mid) const {
@@ -372,13 +389,7 @@ std::string format_answer(const Offer& offer, std::span<const SectionAnswer> ans
       continue;
     }
     sections += format_section(section, answers[index]);
-    if (bundle.empty()) {
-      sections += fmt::format(
-          "a=candidate:1 1 udp 2130706431 {0} {1} typ host\r\n"
-          "a=candidate:2 1 tcp 1010827263 {0} {1} typ host tcptype passive\r\n"
-          "a=end-of-candidates\r\n",
-          transport.address.get_host(), transport.address.port);
-    }
+    if (bundle.empty()) sections += format_candidates(transport);
     bundle += ' ' + section.mid;
   }
   // Without it, Chromium restarts its encoders, with a keyframe, at every negotiation.

@@ -75,6 +75,8 @@ struct LocalTransport {
   std::string username_fragment;
   std::string password;
   std::string fingerprint;
+  // Further candidates, with descending priorities.
+  std::vector<SocketAddress> alternative_addresses;
 };
 
 // What this endpoint does in one section. The default is nothing.

@@ -18,6 +18,11 @@ export class DeviceCapture {
     return this.constraintsByTrack.has(track);
   }
 
+  /** For a track that came with another one. */
+  adoptTrack(track: MediaStreamTrack): void {
+    this.constraintsByTrack.set(track, "{}");
+  }
+
   hasConstraints(track: MediaStreamTrack, constraints: MediaTrackConstraints): boolean {
     return this.constraintsByTrack.get(track) === JSON.stringify(constraints);
   }

@@ -16,6 +16,17 @@ export interface LocalParticipantHost extends LocalTrackHost {
   handleTrackReplacement(publication: LocalTrackPublication): void;
 }
 
+// Voice processing would damage music. restrictOwnAudio keeps the call's own sound out instead.
+const SCREEN_CAPTURE_OPTIONS = {
+  video: true,
+  audio: {
+    echoCancellation: false,
+    noiseSuppression: false,
+    autoGainControl: false,
+    restrictOwnAudio: true,
+  },
+};
+
 interface PendingCapture {
   /** Of the new track. The previous one keeps its state if the capture fails. */
   isMuted: boolean;
@@ -87,6 +98,8 @@ export class LocalParticipant {
     const { track } = publication;
     if (this.devices.ownsTrack(track) && track !== nextTrack) track.stop();
     this.host.handlePublicationChange(publication, false);
+    const sound = source === "screen" && this.trackPublications.get("screen_audio")?.track;
+    if (sound && this.devices.ownsTrack(sound)) this.removePublication("screen_audio");
   }
 
   setMuted(source: string, isMuted: boolean): void {
@@ -129,11 +142,24 @@ export class LocalParticipant {
     );
   }
 
+  /** The sound that the user shares with it is the source `screen_audio`. */
   async setScreenShareEnabled(isEnabled: boolean): Promise<void> {
     if (!isEnabled) return this.unpublishTrack("screen");
-    await this.captureSource("screen", undefined, () =>
-      navigator.mediaDevices.getDisplayMedia({ video: true }),
-    );
+    let picture: MediaStreamTrack | undefined;
+    let sound: MediaStreamTrack | undefined;
+    try {
+      await this.captureSource("screen", undefined, async () => {
+        const stream = await navigator.mediaDevices.getDisplayMedia(SCREEN_CAPTURE_OPTIONS);
+        [picture] = stream.getVideoTracks();
+        [sound] = stream.getAudioTracks();
+        return new MediaStream(stream.getVideoTracks());
+      });
+      if (!sound || this.trackPublications.get("screen")?.track !== picture) return;
+      this.devices.adoptTrack(sound);
+      this.publishTrack(sound, { source: "screen_audio" });
+    } finally {
+      if (this.trackPublications.get("screen_audio")?.track !== sound) sound?.stop();
+    }
   }
 
   /**

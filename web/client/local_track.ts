@@ -14,6 +14,8 @@ export interface PublishOptions {
   /** The default is true for the source `camera`. */
   simulcast?: boolean;
   videoCodec?: "vp8" | "h264";
+  /** Doubles the audio's bit rate. The default is true for two channels without echo cancellation. */
+  stereo?: boolean;
   /** In bits per second, for all simulcast layers together. */
   maxBitrate?: number;
 }
@@ -31,11 +33,19 @@ function countLayers(track: MediaStreamTrack, simulcast: boolean): number {
   return width * height < 960 * 540 ? 2 : 3;
 }
 
+/** Echo cancellation mixes the channels. */
+function hasStereoSound(track: MediaStreamTrack): boolean {
+  const settings: MediaTrackSettings & { channelCount?: number } = track.getSettings();
+  const { channelCount = 1, echoCancellation } = settings;
+  return channelCount >= 2 && !echoCancellation;
+}
+
 /** A track that this participant sends. It stays the same object when the room changes its gateway. */
 export class LocalTrackPublication {
   readonly source: string;
   readonly simulcast: boolean;
   readonly videoCodec: "vp8" | "h264";
+  readonly stereo: boolean;
   isMuted: boolean;
   /** @internal */
   readonly layerCount: number;
@@ -52,6 +62,7 @@ export class LocalTrackPublication {
     this.source = checkText("source", source, LIMITS.labelBytes);
     this.simulcast = options.simulcast ?? this.source === "camera";
     this.videoCodec = options.videoCodec ?? "vp8";
+    this.stereo = track.kind === "audio" && (options.stereo ?? hasStereoSound(track));
     this.isMuted = !track.enabled;
     this.layerCount = countLayers(track, this.simulcast);
     this.setMaxBitrate(options.maxBitrate);
@@ -77,7 +88,11 @@ export class LocalTrackPublication {
 
   /** @internal */
   canReplaceTrack(track: MediaStreamTrack): boolean {
-    return track.kind === this.track.kind && countLayers(track, this.simulcast) === this.layerCount;
+    return (
+      track.kind === this.track.kind &&
+      countLayers(track, this.simulcast) === this.layerCount &&
+      hasStereoSound(track) === hasStereoSound(this.track)
+    );
   }
 
   /**

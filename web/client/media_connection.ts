@@ -79,6 +79,17 @@ function selectCodecs(transceiver: RTCRtpTransceiver, names: string[]): RTCRtpTr
   return transceiver;
 }
 
+function splitSections(sdp: string): string[] {
+  return sdp.split(/(?=^m=)/m);
+}
+
+function addOpusParameter(section: string, parameter: string): string {
+  const payloadType = /^a=rtpmap:(\d+) opus\//im.exec(section)?.[1];
+  return section.replace(new RegExp(`^(a=fmtp:${payloadType} )(.*)`, "m"), (line, _, values) =>
+    (values as string).split(";").includes(parameter) ? line : `${line};${parameter}`,
+  );
+}
+
 /** Stops the transceivers whose keys are not among `keys`, and returns those keys. */
 function stopOthers<Key>(transceivers: Map<Key, RTCRtpTransceiver>, keys: Key[]): Key[] {
   const removedKeys = [...transceivers.keys()].filter((key) => !keys.includes(key));
@@ -194,10 +205,14 @@ export class MediaConnection {
   }
 
   async createOffer(): Promise<BrowserMessage> {
-    await this.peerConnection.setLocalDescription();
+    await this.setLocalOffer();
+    const declareStereo = (section: string): string =>
+      this.findPublication(section)?.stereo ? addOpusParameter(section, "sprop-stereo=1") : section;
     return {
       type: "offer",
-      sdp: this.peerConnection.localDescription?.sdp ?? "",
+      sdp: splitSections(this.peerConnection.localDescription?.sdp ?? "")
+        .map(declareStereo)
+        .join(""),
       publications: [...this.senders].map(([{ source }, { mid }]) => ({ mid, label: source })),
       subscriptions: [
         ...this.silentReceivers.map(({ mid }, index) => ({
@@ -210,7 +225,7 @@ export class MediaConnection {
           member_id: participant.memberId,
           track_id: id,
           // Otherwise the microphone could follow the screen instead of the camera.
-          synchronized: source !== "screen",
+          synchronized: source !== "screen" && source !== "screen_audio",
         })),
       ],
       // A transform precedes the jitter buffer, which discards the duplicates.
@@ -218,11 +233,17 @@ export class MediaConnection {
     };
   }
 
+  /** Chromium and Safari mix received Opus down to one channel unless their offer asks for two. */
+  async setLocalOffer(): Promise<void> {
+    const { sdp = "" } = await this.peerConnection.createOffer();
+    const sections = splitSections(sdp).map((section) => addOpusParameter(section, "stereo=1"));
+    await this.peerConnection.setLocalDescription({ type: "offer", sdp: sections.join("") });
+  }
+
   /** Chromium activates every simulcast layer that an answer does not mark as paused. */
   setAnswer(answer: string): Promise<void> {
     const markPausedLayers = (section: string): string => {
-      const mid = /^a=mid:(\S+)/m.exec(section)?.[1];
-      const [publication] = [...this.senders].find(([, sender]) => sender.mid === mid) ?? [];
+      const publication = this.findPublication(section);
       const encodings = publication ? this.listEncodings(publication) : [];
       const markLayer = (_: string, rid: string): string =>
         encodings.some((encoding) => encoding.rid === rid && !encoding.active) ? `~${rid}` : rid;
@@ -231,8 +252,7 @@ export class MediaConnection {
         (_, prefix: string, layers: string) => prefix + layers.replace(/~?(\w+)/g, markLayer),
       );
     };
-    const sections = answer.split(/(?=^m=)/m);
-    const sdp = this.isFirefox() ? answer : sections.map(markPausedLayers).join("");
+    const sdp = this.isFirefox() ? answer : splitSections(answer).map(markPausedLayers).join("");
     return this.peerConnection.setRemoteDescription({ type: "answer", sdp });
   }
 
@@ -286,6 +306,11 @@ export class MediaConnection {
         repeatLatestFrame(sender.track);
     }
     return activity;
+  }
+
+  private findPublication(section: string): LocalTrackPublication | undefined {
+    const mid = /^a=mid:(\S+)/m.exec(section)?.[1];
+    return [...this.senders].find(([, sender]) => sender.mid === mid)?.[0];
   }
 
   private isFirefox(): boolean {

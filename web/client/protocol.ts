@@ -125,6 +125,7 @@ export type GatewayMessage =
   | { type: "participants"; roster_version: number; participants: ParticipantDescription[] }
   | { type: "layer_demand"; publications: { mid: string; needed_layers: boolean[] }[] }
   | { type: "speakers"; member_ids: number[] }
+  | { type: "rotation"; member_id: number; track_id: number; degrees: number }
   | { type: "quality"; members: QualityReport[] }
   | { type: "messages"; messages: IncomingMessage[] }
   | { type: "receipts"; receipts: Receipt[] }

@@ -1,5 +1,6 @@
 import { checkText, LIMITS } from "./protocol.js";
 import type { DesiredState, QualityReport, TrackDescription, TrackKind } from "./protocol.js";
+import { RotatedVideo } from "./rotated_video.js";
 import { VideoDemandObserver } from "./video_demand.js";
 import type { VideoDemand } from "./video_demand.js";
 
@@ -15,6 +16,7 @@ export class RemoteTrack {
   readonly source: string;
   isMuted: boolean;
   private receiver?: RTCRtpReceiver;
+  private rotatedVideo?: RotatedVideo;
   private readonly codec: string;
   private readonly elements = new Set<HTMLMediaElement>();
   private demandObserver?: VideoDemandObserver;
@@ -60,7 +62,8 @@ export class RemoteTrack {
       this.demandObserver.addElement(element as HTMLVideoElement);
     }
     element.setAttribute("playsinline", "");
-    element.srcObject = this.mediaStreamTrack ? new MediaStream([this.mediaStreamTrack]) : null;
+    const track = this.rotatedVideo?.track ?? this.mediaStreamTrack;
+    element.srcObject = track ? new MediaStream([track]) : null;
     void this.playElements();
     return element;
   }
@@ -103,10 +106,24 @@ export class RemoteTrack {
     return !isBlocked;
   }
 
+  /**
+   * Attached elements show the picture turned clockwise by `degrees`, until the receiver changes.
+   * @internal
+   */
+  setRotation(degrees: number): void {
+    if (!this.rotatedVideo && this.mediaStreamTrack) {
+      this.rotatedVideo = new RotatedVideo(this.mediaStreamTrack);
+      for (const element of this.elements) this.attach(element);
+    }
+    if (this.rotatedVideo) this.rotatedVideo.degrees = degrees;
+  }
+
   /** @internal */
   setReceiver(receiver?: RTCRtpReceiver): void {
     if (receiver === this.receiver) return;
     this.receiver = receiver;
+    this.rotatedVideo?.close();
+    this.rotatedVideo = undefined;
     if (receiver) receiver.track.enabled = true;
     for (const element of this.elements) this.attach(element);
   }

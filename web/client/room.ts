@@ -333,6 +333,13 @@ export class Room extends Emitter<RoomEvents> {
           "activeSpeakersChanged",
           message.member_ids.flatMap((memberId) => this.findParticipant(memberId) ?? []),
         );
+      case "rotation":
+        return this.listTracks()
+          .find(
+            ({ participant, id }) =>
+              participant.memberId === message.member_id && id === message.track_id,
+          )
+          ?.setRotation(message.degrees);
       case "quality":
         if (this.state === "connected")
           message.members.forEach((report) => this.updateQuality(report));

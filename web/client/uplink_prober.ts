@@ -37,7 +37,7 @@ export class UplinkProber {
     this.probeTimeMs = nowMs;
     const answer = peerConnection.remoteDescription?.sdp ?? "";
     for (const sdp of [answer.replace("useinbandfec=1", `$&;${MAXIMUM_PARAMETER}`), answer]) {
-      await peerConnection.setLocalDescription();
+      await media.setLocalOffer();
       await media.setAnswer(sdp);
     }
   }

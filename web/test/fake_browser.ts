@@ -85,6 +85,10 @@ export class FakePeerConnection {
     };
   }
 
+  createOffer(): Promise<{ sdp: string }> {
+    return Promise.resolve({ sdp: "" });
+  }
+
   setLocalDescription(): Promise<void> {
     return Promise.resolve();
   }
