@@ -23,10 +23,7 @@ MediaConnection::MediaConnection(TimePoint now, CoreResources& resources, Handle
             has_sent_datagram_ = true;
             ice_.send_batch(batch, datagram_size);
           },
-          handler, resources.counters) {
-  // The InputQueue of the sender's gateway has held the packets.
-  connection_.get_downlink().set_hold_duration(0ms);
-}
+          handler, resources.counters) {}
 
 void MediaConnection::handle_offer(const OfferMessage& message) {
   post_negotiation_job([this, message]() -> JobQueue::Task {

@@ -1,7 +1,5 @@
 #include "webrtc/downlink.h"
 
-#include "base/datagram_sink.h"
-
 namespace listcast::webrtc {
 namespace {
 
@@ -18,41 +16,33 @@ constexpr double kLowLossRatio = 0.0002;
 constexpr double kHighLossRatio = 0.015;
 constexpr Duration kMaxCopyReportDelay = 1s;
 
-// Deadlines are multiples of it, so that one wakeup of a thread serves many browsers.
-using Tick = std::chrono::milliseconds;
-
 }  // namespace
 
 void Downlink::send_packet(TimePoint now, SharedPacket packet, Priority priority) {
   if (priority == Priority::kAudio || (!rate_ && queued_bytes_ == 0)) {
-    return hold_packet(now, std::move(packet), priority != Priority::kAudio,
-                       priority == Priority::kRetransmission);
+    return stage_packet(now, std::move(packet), priority != Priority::kAudio);
   }
   queued_bytes_ += packet->get_size();
   queues_[priority == Priority::kVideo].push_back(std::move(packet));
 }
 
-void Downlink::send_rtcp(TimePoint now, ByteView datagram, bool is_urgent) {
-  hold_packet(now, OutgoingPacket::create_copy(OutgoingPacket::Form::kRtcp, datagram),
-              /*is_video=*/false, is_urgent);
+void Downlink::send_rtcp(TimePoint now, ByteView datagram) {
+  stage_packet(now, OutgoingPacket::create_copy(OutgoingPacket::Form::kRtcp, datagram),
+               /*is_video=*/false);
 }
 
-void Downlink::hold_packet(TimePoint now, SharedPacket packet, bool is_video, bool is_urgent) {
+void Downlink::stage_packet(TimePoint now, SharedPacket packet, bool is_video) {
   if (rate_ && packet->get_form() != OutgoingPacket::Form::kRtcp)
     pacer_->consume(now, packet->get_size() + kPacketOverhead);
-  (is_video ? held_video_ : held_small_packets_).push_back(std::move(packet));
-  if (is_urgent || rate_ || held_video_.size() >= kMaxBatchDatagramCount) {
-    flush_time_ = std::min(flush_time_, now);
-  } else if (flush_time_ == kNever) {
-    flush_time_ = std::chrono::floor<Tick>(now + hold_duration_);
-  }
+  (is_video ? staged_video_ : staged_small_packets_).push_back(std::move(packet));
+  flush_time_ = now;
 }
 
 void Downlink::discard_packets(uint32_t ssrc) {
   const auto has_ssrc = [&](const SharedPacket& packet) { return packet->ssrc == ssrc; };
   loss_.remove_stream(ssrc);
   std::erase_if(duplicates_, [&](const auto& entry) { return has_ssrc(entry.second); });
-  for (auto* packets : {&held_video_, &held_small_packets_})
+  for (auto* packets : {&staged_video_, &staged_small_packets_})
     packets->erase(std::remove_if(packets->begin(), packets->end(), has_ssrc), packets->end());
   for (auto& queue : queues_) {
     std::erase_if(queue, [&](const SharedPacket& packet) {
@@ -145,8 +135,7 @@ void Downlink::handle_timeout(TimePoint now) {
   if (now >= probe_end_time_) update_pacing_rate(now);
   if (now >= duplicate_time_) {
     for (; !duplicates_.empty() && now >= duplicates_.front().first; duplicates_.pop_front()) {
-      hold_packet(now, std::move(duplicates_.front().second), /*is_video=*/false,
-                  /*is_urgent=*/true);
+      stage_packet(now, std::move(duplicates_.front().second), /*is_video=*/false);
     }
     duplicate_time_ = duplicates_.empty() ? kNever : duplicates_.front().first;
   }
@@ -159,12 +148,12 @@ void Downlink::release_paced_packets(TimePoint now) {
   for (auto& queue : queues_) {
     for (; !queue.empty() && can_send(); queue.pop_front()) {
       queued_bytes_ -= queue.front()->get_size();
-      hold_packet(now, std::move(queue.front()), /*is_video=*/true, /*is_urgent=*/true);
+      stage_packet(now, std::move(queue.front()), /*is_video=*/true);
     }
   }
   while (probe_end_time_ != kNever && can_send()) {
     if (SharedPacket padding = create_padding_()) {
-      hold_packet(now, std::move(padding), /*is_video=*/true, /*is_urgent=*/true);
+      stage_packet(now, std::move(padding), /*is_video=*/true);
     } else {
       probe_end_time_ = now;
       update_pacing_rate(now);
@@ -199,20 +188,20 @@ bool Downlink::try_add_duplicate(TimePoint now, const OutgoingPacket& packet, Pr
 
 void Downlink::flush_packets(TimePoint now) {
   flush_time_ = kNever;
-  for (const SharedPacket& packet : held_video_) packet->prefetch_header();
-  for (const SharedPacket& packet : held_small_packets_) packet->prefetch_header();
+  for (const SharedPacket& packet : staged_video_) packet->prefetch_header();
+  for (const SharedPacket& packet : staged_small_packets_) packet->prefetch_header();
   BatchPlanner::Plan plan;
   if (rate_) {
     // On a limited link, audio must not queue behind video, and padding would displace media.
-    for (const SharedPacket& packet : held_small_packets_) plan.push_back({packet.get()});
-    for (const SharedPacket& packet : held_video_) plan.push_back({packet.get()});
+    for (const SharedPacket& packet : staged_small_packets_) plan.push_back({packet.get()});
+    for (const SharedPacket& packet : staged_video_) plan.push_back({packet.get()});
   } else {
-    plan = planner_.plan_batches(held_video_, held_small_packets_);
+    plan = planner_.plan_batches(staged_video_, staged_small_packets_);
   }
   for (const PaddedPacket& entry : plan) record_transmission(now, entry);
   sink_(plan);
-  held_video_.clear();
-  held_small_packets_.clear();
+  staged_video_.clear();
+  staged_small_packets_.clear();
 }
 
 void Downlink::record_transmission(TimePoint now, const PaddedPacket& entry) {

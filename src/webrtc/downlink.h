@@ -14,7 +14,7 @@
 namespace listcast::webrtc {
 
 // Schedules all packets to one browser. It paces them at the rate that the transport-wide feedback
-// allows. On a link without a limit, it holds them briefly instead, and sends them in batches.
+// allows. On a link without a limit, those between two calls of handle_timeout leave in batches.
 class Downlink {
  public:
   using Sink = std::function<void(std::span<const PaddedPacket> packets)>;
@@ -27,12 +27,9 @@ class Downlink {
     uint64_t overload_count = 0;
   };
 
-  // Audio never waits for the pacer, and a retransmission is not held.
+  // Audio never waits for the pacer.
   enum class Priority : uint8_t { kAudio, kRetransmission, kVideo };
   enum class LossLevel : uint8_t { kNone, kLow, kHigh };
-
-  // A longer hold forms hardly larger batches (journal/gateway-output-path.md).
-  static constexpr Duration kMaxHoldDuration = 4ms;
 
   Downlink(Sink sink, PaddingSource create_padding)
       : sink_(std::move(sink)), create_padding_(std::move(create_padding)) {}
@@ -41,13 +38,12 @@ class Downlink {
 
   // Both only queue the packet. handle_timeout sends it.
   void send_packet(TimePoint now, SharedPacket packet, Priority priority);
-  void send_rtcp(TimePoint now, ByteView datagram, bool is_urgent);
+  void send_rtcp(TimePoint now, ByteView datagram);
   // Starts loading the state that send_packet needs.
   void prefetch_state() const {
     prefetch_memory(this,
                     reinterpret_cast<const char*>(&sink_) - reinterpret_cast<const char*>(this));
   }
-  void set_hold_duration(Duration duration) { hold_duration_ = duration; }
   void discard_packets(uint32_t ssrc);
   // Returns the lost packets that their streams still hold.
   std::vector<SharedPacket> handle_feedback(TimePoint now, const rtp::TransportFeedback& feedback);
@@ -93,7 +89,7 @@ class Downlink {
   };
 
   // Adds a packet that the pacer has passed to the next flush.
-  void hold_packet(TimePoint now, SharedPacket packet, bool is_video, bool is_urgent);
+  void stage_packet(TimePoint now, SharedPacket packet, bool is_video);
   void flush_packets(TimePoint now);
   void record_transmission(TimePoint now, const PaddedPacket& entry);
   void update_rate(TimePoint now, Duration feedback_delay);
@@ -110,14 +106,13 @@ class Downlink {
   std::optional<double> rate_;
   // Of `queues_`.
   size_t queued_bytes_ = 0;
-  Duration hold_duration_ = kMaxHoldDuration;
   // kNever while both lists are empty.
   TimePoint flush_time_ = kNever;
   // That of the first of `duplicates_`.
   TimePoint duplicate_time_ = kNever;
   TimePoint probe_end_time_ = kNever;
-  absl::InlinedVector<SharedPacket, 8> held_video_;
-  absl::InlinedVector<SharedPacket, 8> held_small_packets_;
+  absl::InlinedVector<SharedPacket, 8> staged_video_;
+  absl::InlinedVector<SharedPacket, 8> staged_small_packets_;
 
   Sink sink_;
   BatchPlanner planner_;

@@ -274,11 +274,9 @@ void PeerConnection::handle_rtcp(const rtp::RtcpContent& content) {
   }
   // Without its round-trip time, Chromium repeats a NACK only every 100 ms.
   if (content.reference_time) {
-    downlink_.send_rtcp(now_,
-                        rtp::RtcpWriter(kFeedbackSsrc, kFeedbackName)
-                            .add_reference_time_reply(*content.reference_time)
-                            .get_datagram(),
-                        /*is_urgent=*/true);
+    downlink_.send_rtcp(now_, rtp::RtcpWriter(kFeedbackSsrc, kFeedbackName)
+                                  .add_reference_time_reply(*content.reference_time)
+                                  .get_datagram());
   }
   // The feedback also reports a loss whose NACK is lost, or that no later packet of its stream
   // reveals.
@@ -341,14 +339,13 @@ void PeerConnection::send_requests_and_reports() {
       rtp::RtcpWriter writer(kFeedbackSsrc, kFeedbackName);
       const size_t empty_size = writer.get_datagram().size();
       stream.handle_timeout(now_, writer);
-      const bool has_request = writer.get_datagram().size() > empty_size;
       request_time_ = std::min(request_time_, stream.get_next_deadline());
       if (const std::optional<uint32_t> ssrc = stream.get_ssrc(); ssrc && is_report_due) {
         stream.add_reception_report(now_, writer);
         if (uplink_limit_) writer.add_bit_rate(*ssrc, *uplink_limit_);
       }
       if (writer.get_datagram().size() > empty_size)
-        downlink_.send_rtcp(now_, writer.get_datagram(), has_request);
+        downlink_.send_rtcp(now_, writer.get_datagram());
     }
   }
 }
@@ -359,8 +356,7 @@ void PeerConnection::send_transport_feedback() {
   downlink_.send_rtcp(now_,
                       rtp::RtcpWriter(kFeedbackSsrc, kFeedbackName)
                           .add_transport_feedback(last_received_ssrc_, arrivals_.take_feedback())
-                          .get_datagram(),
-                      /*is_urgent=*/false);
+                          .get_datagram());
 }
 
 void PeerConnection::send_keepalive() {
@@ -419,8 +415,8 @@ void PeerConnection::send_packet(TimePoint now, SourceId source, const rtp::Sour
   if (decoding_problem) handler_.handle_undecodable_video(source, *decoding_problem);
   if (rotation) handler_.handle_rotation(source, *rotation);
   if (report) {
-    downlink_.send_rtcp(now, rtp::RtcpWriter(*report, senders_.at(source).stream_id).get_datagram(),
-                        /*is_urgent=*/false);
+    downlink_.send_rtcp(now,
+                        rtp::RtcpWriter(*report, senders_.at(source).stream_id).get_datagram());
   }
 }
 

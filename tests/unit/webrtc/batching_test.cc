@@ -1,4 +1,4 @@
-// How a PeerConnection holds, pads and batches the packets of several senders.
+// How a PeerConnection pads and batches the packets of several senders.
 #include <gmock/gmock.h>
 
 #include "base/random.h"
@@ -14,11 +14,6 @@ const rtp::Codec& vp8 = *rtp::find_codec("vp8");
 
 class BatchingTest : public ::testing::TestWithParam<const char*>, public BrowserStub {
  protected:
-  struct ExpectedPacket {
-    TimePoint time;
-    Bytes payload;
-  };
-
   void subscribe(std::optional<uint8_t> rtx_payload_type = 97) {
     Offer offer{.extension_ids = kIds};
     std::map<SourceId, std::string> subscriptions;
@@ -32,7 +27,6 @@ class BatchingTest : public ::testing::TestWithParam<const char*>, public Browse
     connect(offer, GetParam());
     apply_offer(offer, {}, subscriptions);
     connection.confirm_answer();
-    connection.get_downlink().set_hold_duration(Downlink::kMaxHoldDuration);
   }
 
   static bool is_video(uint32_t index) { return index < kSenderCount; }
@@ -45,18 +39,17 @@ class BatchingTest : public ::testing::TestWithParam<const char*>, public Browse
     const Bytes datagram = rtp::encode_packet({true, 96, sequence, sequence, 1, {}, {}, payload});
     connection.send_packet(now, {index, 0}, {.flags = {sequence == 1, true}, .payload = datagram},
                            is_video(index) ? vp8 : opus);
-    expected_packets_[index].push_back({now, payload});
+    expected_packets_[index].push_back(payload);
   }
 
-  // Expects each stream's packets unchanged, in order and in time.
+  // Expects each stream's packets unchanged and in order.
   void check_output() {
     for (const Bytes& datagram : receive_packets()) {
       const rtp::Packet packet = rtp::parse_packet(datagram).value_or(rtp::Packet{});
-      std::deque<ExpectedPacket>& expected = expected_packets_.at(
+      std::deque<Bytes>& expected = expected_packets_.at(
           rtp::find_extension_element(packet.extension, kIds.mid).front() - '0');
       ASSERT_FALSE(expected.empty());
-      EXPECT_TRUE(std::ranges::equal(packet.payload, expected.front().payload));
-      EXPECT_LE(now - expected.front().time, Downlink::kMaxHoldDuration);
+      EXPECT_TRUE(std::ranges::equal(packet.payload, expected.front()));
       expected.pop_front();
       ByteReader sequence(rtp::find_extension_element(packet.extension, kIds.transport_sequence));
       const uint16_t transport_sequence = rtp::read_big_endian_16(sequence);
@@ -69,7 +62,7 @@ class BatchingTest : public ::testing::TestWithParam<const char*>, public Browse
     }
   }
 
-  // Each frame has packets of one size, which are 1 ms apart.
+  // Each frame has packets of one size, which are 1 ms apart. The gateway runs every 4 ms.
   void run_call(Duration duration, size_t min_video_size) {
     std::array<size_t, kSenderCount> sizes{};
     for (int step = 0; step < duration / 1ms; ++step, now += 1ms) {
@@ -80,13 +73,13 @@ class BatchingTest : public ::testing::TestWithParam<const char*>, public Browse
         if ((step + 3 * index) % 20 == 0)
           deliver_packet(kSenderCount + index, 60 + random_.draw_below(60));
       }
-      check_output();
+      if (step % 4 == 3) check_output();
     }
   }
 
   SeededRandom random_{1};
   std::array<uint16_t, 2 * kSenderCount> sequences_{};
-  std::array<std::deque<ExpectedPacket>, 2 * kSenderCount> expected_packets_;
+  std::array<std::deque<Bytes>, 2 * kSenderCount> expected_packets_;
   ArrivalLog arrivals_;
   double link_rate_ = 1e9;
   TimePoint link_free_time_;
@@ -108,26 +101,22 @@ TEST_P(BatchingTest, PaddingStaysWithinItsShareOfUnevenPackets) {
     for (uint32_t index = 0; index < 2 * kSenderCount; ++index) {
       if (random_.draw_below(2) == 0) deliver_packet(index, 2 + random_.draw_below(300));
     }
-    check_output();
+    if (step % 4 == 3) check_output();
   }
   EXPECT_GT(padding_count_, 0.02 * byte_count_);
   EXPECT_LE(padding_count_, 0.03 * (byte_count_ - padding_count_));
 }
 
-TEST_P(BatchingTest, DeadlineCoversHeldPackets) {
+TEST_P(BatchingTest, QueuedPacketIsDueAtOnce) {
   subscribe();
   receive_packets();
-  now += 1500us;
+  now += 1ms;
+  EXPECT_GT(connection.get_next_deadline(), now);
   deliver_packet(0, 1000);
-  const TimePoint deadline = connection.get_next_deadline();
-  EXPECT_LE(deadline - now, Downlink::kMaxHoldDuration);
-  now = deadline - 1ns;
-  EXPECT_EQ(receive_packets().size(), 0);
-  now = deadline;
-  EXPECT_EQ(receive_packets().size(), 1);
+  EXPECT_EQ(connection.get_next_deadline(), now);
 }
 
-TEST_P(BatchingTest, LimitedLinkGetsNoPaddingAndItsAudioIsNotHeld) {
+TEST_P(BatchingTest, LimitedLinkGetsNoPaddingAndItsAudioFirst) {
   subscribe();
   link_rate_ = 2e6;
   for (int step = 0; !connection.get_downlink().get_capacity(); ++step, now += 1ms) {
@@ -155,7 +144,6 @@ TEST_P(BatchingTest, LimitedLinkGetsNoPaddingAndItsAudioIsNotHeld) {
 TEST_P(BatchingTest, StreamWithoutRtxGetsALostPacketAgain) {
   subscribe(std::nullopt);
   for (const size_t size : {1000, 1010, 1020}) deliver_packet(0, size);
-  now += Downlink::kMaxHoldDuration;
   int index = 0;
   const std::vector<Bytes> packets = receive_packets([&] { return index++ == 1; });
   ASSERT_EQ(packets.size(), 2);
@@ -165,7 +153,7 @@ TEST_P(BatchingTest, StreamWithoutRtxGetsALostPacketAgain) {
   const Bytes datagram = receive_packets().at(0);
   const rtp::Packet copy = rtp::parse_packet(datagram).value_or(rtp::Packet{});
   EXPECT_EQ(std::pair(copy.ssrc, copy.sequence), std::pair(first.ssrc, lost_sequence));
-  EXPECT_TRUE(std::ranges::equal(copy.payload, expected_packets_[0][1].payload));
+  EXPECT_TRUE(std::ranges::equal(copy.payload, expected_packets_[0][1]));
   EXPECT_EQ(keyframe_request_count, 0);
 }
 

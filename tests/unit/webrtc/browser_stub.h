@@ -11,9 +11,6 @@ namespace listcast::webrtc {
 // The DTLS client and the SRTP session at the other end of a PeerConnection, without a link.
 class BrowserStub : public PeerConnection::Handler {
  public:
-  // Packets leave with the next receive_packets, unless a test sets a hold duration.
-  BrowserStub() { connection.get_downlink().set_hold_duration(0ms); }
-
   void connect(Offer offer, const char* srtp_profile = "SRTP_AEAD_AES_128_GCM") {
     offer.fingerprint = context_.get_fingerprint();
     connection.apply_offer(offer, {}, {});

@@ -56,7 +56,6 @@ TEST(LossCounterTest, RestartedLogCountsOnlyLaterGaps) {
 void send_audio(Downlink& downlink, TimePoint now, uint32_t ssrc) {
   const Bytes extension = {0xbe, 0xde, 0, 1, 0x31, 0, 0, 0};
   const rtp::Packet packet{.ssrc = ssrc, .extension = extension, .payload = extension};
-  downlink.set_hold_duration(0ms);
   downlink.send_packet(now, OutgoingPacket::create_rtp(packet, {}, {}, true),
                        Downlink::Priority::kAudio);
   downlink.handle_timeout(now);
