@@ -8,6 +8,8 @@ install(FILES README.md CHANGELOG.md DESTINATION share/doc/listcast COMPONENT no
 install(DIRECTORY docs deploy DESTINATION share/doc/listcast COMPONENT nodes
   PATTERN debian EXCLUDE PATTERN systemd EXCLUDE)
 
+install(TARGETS listcast_muxer DESTINATION lib/listcast COMPONENT recorder)
+
 install(DIRECTORY python/listcast DESTINATION lib/python3/dist-packages COMPONENT python
   PATTERN __pycache__ EXCLUDE)
 
@@ -18,6 +20,7 @@ listcast_install_copyright(listcast nodes ${sdk_embedded} libcli11-dev libsqlite
 listcast_install_copyright(liblistcast0 library ${sdk_embedded})
 listcast_install_copyright(liblistcast-dev development)
 listcast_install_copyright(python3-listcast python)
+listcast_install_copyright(listcast-recorder recorder libfmt-dev)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The Listcast project")
@@ -35,6 +38,12 @@ set(CPACK_DEBIAN_NODES_PACKAGE_DEPENDS "adduser, procps")
 set(CPACK_DEBIAN_NODES_PACKAGE_CONTROL_EXTRA
   ${PROJECT_SOURCE_DIR}/deploy/debian/postinst ${PROJECT_SOURCE_DIR}/deploy/debian/prerm
   ${PROJECT_SOURCE_DIR}/deploy/debian/postrm)
+
+set(CPACK_DEBIAN_RECORDER_PACKAGE_NAME listcast-recorder)
+set(CPACK_DEBIAN_RECORDER_PACKAGE_SECTION video)
+set(CPACK_DEBIAN_RECORDER_DESCRIPTION "The module with which listcast record writes files.")
+set(CPACK_DEBIAN_RECORDER_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_RECORDER_PACKAGE_DEPENDS "listcast (= ${PROJECT_VERSION})")
 
 set(CPACK_DEBIAN_LIBRARY_PACKAGE_NAME liblistcast0)
 set(CPACK_DEBIAN_LIBRARY_PACKAGE_SECTION libs)

@@ -40,3 +40,8 @@ The control, a kill and restart of all nodes with their disks, took up to 110 s 
 A restore adds to that a new version of every call, which every member must fetch. Neither was measured on an idle machine.
 
 [docs/directory.md](../docs/directory.md#performance) has the figures.
+
+## A poll proves nothing about the lost history
+
+A kept member's poll was taken as proof that it had no `member.left` yet. It may have been removed without learning of it. Neither its time since the last answer nor its peers' roster versions exclude that: the restore does not know when
+the old directory stopped, and the last change may have reached the webhook alone. Every member of a restored call therefore ends with `member.lost`, and a poll only makes the duration exact.

@@ -34,3 +34,11 @@ The prepare that finds fewer than a majority of votes for such a value now store
 `duration_ms` is the lower one, so that existing billing never charges for the outage; null would have broken its sums. The upper one appears only then, since a replica of 0.5.0 would omit it from its copy.
 
 A replica that copies the value and then restarts counts as a voter, so that sequence still gives the earlier time alone. Closing it needs the vote counter on disk.
+
+## Two later findings
+
+The vote counter is now stored when it differs from the accepted ballot, which closes the sequence above.
+
+**No fix exists for an unused token without an issue time.** One that was minted ten days before its expiry and one that was minted an hour before it are the same bytes. The directory sees neither until it is presented, so to refuse the
+first after a kick of nine days ago it must refuse the second: either all such tokens, which 0.5.0's backends may send, or those of each kicked identity for good. Remembering refused tokens was rejected, since a holder need only wait.
+LiveKit's tokens are not affected, because their `nbf` is an issue time.

@@ -145,6 +145,8 @@ class LISTCAST_EXPORT Client {
   // and identity. Only the directory can check the signature and the expiry, so its verdict arrives
   // in on_request_completed.
   ErrorCode refresh_token(std::string_view token);
+  // Changes the member's own profile, which needs Grants::can_update_profile.
+  RequestId update_profile(const ProfileUpdate& update);
 
   // Sending. Tracks can be published in any state and persist across incarnations.
 

@@ -52,6 +52,14 @@ enum {
   LISTCAST_REQUEST_SOURCE_FILTER,
   LISTCAST_REQUEST_READ_MEMBERSHIP,
   LISTCAST_REQUEST_REFRESH_TOKEN,
+  LISTCAST_REQUEST_UPDATE_PROFILE,
+};
+// The bits of a mask of track sources.
+enum {
+  LISTCAST_SOURCE_MICROPHONE = 1,
+  LISTCAST_SOURCE_CAMERA = 2,
+  LISTCAST_SOURCE_SCREEN = 4,
+  LISTCAST_SOURCE_SCREEN_AUDIO = 8,
 };
 enum { LISTCAST_OUTCOME_SAVED, LISTCAST_OUTCOME_REFUSED, LISTCAST_OUTCOME_UNKNOWN };
 enum { LISTCAST_FILTER_EXCLUDE, LISTCAST_FILTER_INCLUDE };
@@ -127,9 +135,27 @@ typedef struct ListcastRequestResult {
   ListcastStatus error;
 } ListcastRequestResult;
 
+// This structure never grows, so it is listed in arrays.
+typedef struct ListcastAttribute {
+  const char* key;
+  const char* value;
+} ListcastAttribute;
+
+// See listcast/member.h.
 typedef struct ListcastMember {
   const char* identity;
   uint32_t member_id;
+  const char* name;
+  const char* metadata;
+  const ListcastAttribute* attributes;
+  size_t attribute_count;
+  uint32_t publish_sources;  // LISTCAST_SOURCE_*
+  uint32_t muted_sources;    // LISTCAST_SOURCE_*, which the backend has muted
+  bool can_publish;
+  bool can_subscribe;
+  bool can_publish_data;
+  bool can_update_profile;
+  bool is_hidden;
 } ListcastMember;
 
 typedef struct ListcastRoster {
@@ -137,6 +163,7 @@ typedef struct ListcastRoster {
   uint64_t version;
   const ListcastMember* const* members;
   size_t member_count;
+  const char* metadata;
 } ListcastRoster;
 
 typedef struct ListcastPacket {
@@ -299,6 +326,13 @@ LISTCAST_EXPORT ListcastStatus listcast_refresh_token(ListcastClient* client, co
 LISTCAST_EXPORT ListcastStatus listcast_request_token_refresh(ListcastClient* client,
                                                               const char* token,
                                                               uint64_t* request_id);
+
+// A `name` or `metadata` of NULL stays unchanged. An attribute with an empty value is removed.
+LISTCAST_EXPORT ListcastStatus listcast_update_profile(ListcastClient* client, const char* name,
+                                                       const char* metadata,
+                                                       const ListcastAttribute* attributes,
+                                                       size_t attribute_count,
+                                                       uint64_t* request_id);
 
 LISTCAST_EXPORT ListcastStatus listcast_publish_track(ListcastClient* client,
                                                       const ListcastTrackConfig* config,

@@ -15,14 +15,35 @@ from ._native import decode_text
 _TRACK_KINDS = tuple(types.TrackKind)
 
 
+def _convert_member(member: Any) -> types.MemberDetails:
+    attributes = member.attributes[: member.attribute_count]
+    return types.MemberDetails(
+        decode_text(member.name),
+        decode_text(member.metadata),
+        {decode_text(attribute.key): decode_text(attribute.value) for attribute in attributes},
+        types.TrackSource(member.publish_sources),
+        types.TrackSource(member.muted_sources),
+        member.can_publish,
+        member.can_subscribe,
+        member.can_publish_data,
+        member.can_update_profile,
+        member.is_hidden,
+    )
+
+
 def convert_roster(pointer: Any) -> types.Roster:
     roster = pointer[0]
     members = [member[0] for member in roster.members[: roster.member_count]]
-    return types.Roster(
+    converted = types.Roster(
         roster.call_id,
         roster.version,
         {decode_text(member.identity): member.member_id for member in members},
     )
+    converted.details = {
+        decode_text(member.identity): _convert_member(member) for member in members
+    }
+    converted.metadata = decode_text(roster.metadata)
+    return converted
 
 
 def _convert_request_result(pointer: Any) -> types.RequestResult:

@@ -83,8 +83,26 @@ class RequestResult(Structure):
     ]
 
 
+class Attribute(Structure):
+    _fields_ = [("key", c_char_p), ("value", c_char_p)]
+
+
 class Member(Structure):
-    _fields_ = [("identity", c_char_p), ("member_id", c_uint32)]
+    _fields_ = [
+        ("identity", c_char_p),
+        ("member_id", c_uint32),
+        ("name", c_char_p),
+        ("metadata", c_char_p),
+        ("attributes", POINTER(Attribute)),
+        ("attribute_count", c_size_t),
+        ("publish_sources", c_uint32),
+        ("muted_sources", c_uint32),
+        ("can_publish", c_bool),
+        ("can_subscribe", c_bool),
+        ("can_publish_data", c_bool),
+        ("can_update_profile", c_bool),
+        ("is_hidden", c_bool),
+    ]
 
 
 class Roster(Structure):
@@ -93,6 +111,7 @@ class Roster(Structure):
         ("version", c_uint64),
         ("members", POINTER(POINTER(Member))),
         ("member_count", c_size_t),
+        ("metadata", c_char_p),
     ]
 
 
@@ -221,6 +240,7 @@ _PARAMETER_TYPES: dict[str, list[Any]] = {
     "wait_for_request": [c_void_p, c_uint64, c_uint32],
     "refresh_token": [c_void_p, c_char_p],
     "request_token_refresh": [c_void_p, c_char_p, _REQUEST_ID],
+    "update_profile": [c_void_p, c_char_p, c_char_p, POINTER(Attribute), c_size_t, _REQUEST_ID],
     "publish_track": [c_void_p, POINTER(TrackConfig), POINTER(c_uint8)],
     "set_track_muted": [c_void_p, c_uint8, c_bool],
     "unpublish_track": [c_void_p, c_uint8],

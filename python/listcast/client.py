@@ -184,6 +184,25 @@ class Client:
         encoded = encode_text("token", token)
         return self._start_request(library.listcast_request_token_refresh, encoded)
 
+    def update_profile(
+        self,
+        name: Optional[str] = None,
+        metadata: Optional[str] = None,
+        attributes: Optional[dict[str, str]] = None,
+    ) -> Request:
+        """Needs the update_profile grant. An attribute with an empty value is removed."""
+        entries = [
+            _native.Attribute(encode_text("attributes", key), encode_text("attributes", value))
+            for key, value in (attributes or {}).items()
+        ]
+        return self._start_request(
+            library.listcast_update_profile,
+            None if name is None else encode_text("name", name),
+            None if metadata is None else encode_text("metadata", metadata),
+            (_native.Attribute * len(entries))(*entries),
+            len(entries),
+        )
+
     def publish_track(
         self,
         kind: TrackKind,

@@ -1,7 +1,8 @@
 """Value types. They mirror listcast/types.h, and enumerators have the values of the C interface."""
 
-from enum import IntEnum
-from typing import NamedTuple, Optional, Union
+from enum import IntEnum, IntFlag
+from types import MappingProxyType
+from typing import Mapping, NamedTuple, Optional, Union
 
 MAX_PAYLOAD_BYTES = 2048
 MAX_DATA_BYTES = 16384
@@ -42,6 +43,14 @@ class RequestKind(IntEnum):
     SOURCE_FILTER = 2
     READ_MEMBERSHIP = 3
     REFRESH_TOKEN = 4
+    UPDATE_PROFILE = 5
+
+
+class TrackSource(IntFlag):
+    MICROPHONE = 1
+    CAMERA = 2
+    SCREEN = 4
+    SCREEN_AUDIO = 8
 
 
 class RequestOutcome(IntEnum):
@@ -111,12 +120,35 @@ class RequestResult(NamedTuple):
     member_id: int
 
 
-class Roster(NamedTuple):
-    """`members` maps each identity, the local one included, to its member_id."""
+class MemberDetails(NamedTuple):
+    """A member's profile and grants. `muted_sources` are those that the backend has muted."""
 
+    name: str
+    metadata: str
+    attributes: dict[str, str]
+    publish_sources: TrackSource
+    muted_sources: TrackSource
+    can_publish: bool
+    can_subscribe: bool
+    can_publish_data: bool
+    can_update_profile: bool
+    is_hidden: bool
+
+
+class _RosterFields(NamedTuple):
     call_id: int
     version: int
     members: dict[str, int]
+
+
+class Roster(_RosterFields):
+    """`members` maps each identity, the local one included, to its member_id.
+
+    `details`, by identity, and the call's `metadata` are no part of the tuple.
+    """
+
+    details: Mapping[str, MemberDetails] = MappingProxyType({})
+    metadata = ""
 
 
 class Removal(NamedTuple):

@@ -1,5 +1,5 @@
 pkg_check_modules(tomlplusplus REQUIRED IMPORTED_TARGET tomlplusplus)
 
 listcast_add_library(backend listcast_admin listcast_cluster listcast_directory listcast_http
-  listcast_telemetry)
+  listcast_livekit listcast_telemetry)
 target_link_libraries(listcast_backend PRIVATE PkgConfig::tomlplusplus spdlog::spdlog)

@@ -14,7 +14,7 @@ namespace {
 using cluster::TableReader;
 using std::filesystem::path;
 
-constexpr std::array kScopes = {"read", "kick", "end"};
+constexpr std::array kScopes = {"read", "kick", "end", "moderate", "manage"};
 // Both are those of the Standard Webhooks specification.
 constexpr std::string_view kWebhookSecretPrefix = "whsec_";
 constexpr size_t kMinWebhookKeySize = 24;
@@ -58,9 +58,18 @@ http::Url read_url(const TableReader& table) {
 }
 
 WebhookConfig read_webhook(const TableReader& table, const path& base_directory) {
-  table.allow_keys({"url", "ca_file", "secrets"});
+  table.allow_keys({"url", "ca_file", "format", "secrets"});
   WebhookConfig webhook{read_url(table)};
   if (table.has_key("ca_file")) webhook.ca_file = base_directory / table.read_string("ca_file");
+  const std::string format = table.has_key("format") ? table.read_string("format") : "listcast";
+  webhook.is_livekit = format == "livekit";
+  if (!webhook.is_livekit && format != "listcast")
+    table.reject_value("format", R"("listcast" or "livekit")");
+  if (webhook.is_livekit) {
+    if (table.has_key("secrets"))
+      table.reject_value("secrets", R"(absent with format "livekit", which the API secret signs)");
+    return webhook;
+  }
   bool is_valid = true;
   for (const std::string& secret : table.read_strings("secrets")) {
     std::string& key = webhook.keys.emplace_back();

@@ -13,7 +13,7 @@
 
 namespace listcast::backend {
 
-// A bearer token, and which of "read", "kick" and "end" it may do.
+// A bearer token, and the scopes of the requests that it may make.
 struct Credential {
   std::string name;
   std::string secret;
@@ -30,7 +30,9 @@ struct WebhookConfig {
   http::Url url;
   // Empty for the system's certificates.
   std::filesystem::path ca_file;
-  // Decoded. Each one signs every request.
+  // LiveKit's events, which the token key signs, instead of Listcast's.
+  bool is_livekit = false;
+  // Decoded. Each one signs every request of Listcast's format.
   std::vector<std::string> keys;
 };
 

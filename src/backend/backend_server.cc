@@ -8,7 +8,8 @@
 #include "admin/admin_server.h"
 #include "backend/call_reader.h"
 #include "backend/json_format.h"
-#include "cluster/key_roles.h"
+#include "backend/room_service.h"
+#include "backend/update_format.h"
 
 namespace listcast::backend {
 namespace {
@@ -63,6 +64,18 @@ BackendServer::BackendServer(const ApiConfig& config, directory::ReplicaOptions 
                  kick.identity, kick.call_name);
     return run_call_request(kick);
   });
+  for (const UpdateRoute& route : kUpdateRoutes) {
+    add_route(Method::kPost, route.path, route.scope, [this, route](const HttpRequest& request) {
+      const directory::AdminRequest update = parse_update_request(route.action, request);
+      spdlog::info("credential {:?} posts {} for call {:?} and identity {:?}",
+                   authorize_request(request, route.scope), route.path, update.call_name,
+                   update.identity);
+      return run_call_request(update);
+    });
+  }
+  server_.add_route({Method::kPost, kTwirpPattern}, [this](const HttpRequest& request) {
+    return run_twirp_request(get_directory(), get_token_keys(), TwirpRequest::from_http(request));
+  });
   server_.start();
 }
 
@@ -101,10 +114,12 @@ std::string BackendServer::authorize_request(const HttpRequest& request,
 
 DirectoryAdmin BackendServer::get_directory() const {
   const std::lock_guard lock(mutex_);
-  return {node_.cluster,
-          is_admin_token_disputed_ ? cluster::derive_peer_token(node_.keys.directory_link.front())
-                                   : node_.keys.admin.front(),
-          node_.node_name};
+  return DirectoryAdmin::from_node(node_, is_admin_token_disputed_);
+}
+
+std::vector<cluster::TokenKey> BackendServer::get_token_keys() const {
+  const std::lock_guard lock(mutex_);
+  return node_.keys.token;
 }
 
 HttpResponse BackendServer::run_call_request(const directory::AdminRequest& request) const {

@@ -32,6 +32,7 @@ class BackendServer {
   // Returns the credential's name.
   std::string authorize_request(const http::HttpRequest& request, const std::string& scope) const;
   DirectoryAdmin get_directory() const;
+  std::vector<cluster::TokenKey> get_token_keys() const;
   http::HttpResponse run_call_request(const directory::AdminRequest& request) const;
   http::HttpResponse run_list_request(const http::HttpRequest& request);
 

@@ -20,7 +20,7 @@ struct PageRange {
 PageRange read_page_range(const http::HttpRequest& request, size_t max_limit);
 
 struct CallPage {
-  // The calls that have members, in order of name.
+  // The active calls, in order of name.
   std::vector<membership::Roster> calls;
   // Where the next page starts. Absent on the last one.
   std::optional<std::string> next_after;
@@ -31,9 +31,15 @@ struct CallPage {
 // Lists up to `limit` (at most kMaxPageSize) of the calls with names above `after_name`.
 CallPage list_calls(const DirectoryAdmin& directory, const std::string& after_name, size_t limit);
 
-// Returns the roster of each name, or nothing if no replica could read it. A roster without members
+// Returns the roster of each name, or nothing if no replica could read it. One that is not active
 // means that there is no such call.
 std::vector<std::optional<membership::Roster>> read_calls(const DirectoryAdmin& directory,
                                                           std::span<const std::string> names);
+
+using CallTracks = std::map<MemberId, directory::MemberTracks>;
+
+// Asks the members of `roster` for their tracks. One that does not answer within a second has those
+// of its previous answer, if any.
+CallTracks read_tracks(const DirectoryAdmin& directory, const membership::Roster& roster);
 
 }  // namespace listcast::backend

@@ -3,9 +3,14 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
+#include <thread>
 
+#include "backend/update_format.h"
+#include "cluster/key_roles.h"
+#include "io/clock.h"
 #include "membership/placement.h"
 #include "membership/protocol.h"
+#include "membership/roster_codec.h"
 
 namespace listcast::backend {
 namespace {
@@ -14,8 +19,8 @@ using Action = directory::AdminRequest::Action;
 using http::HttpError;
 using http::Method;
 
-// Covers each of the two round trips of a health check, at 340 ms.
-constexpr std::chrono::milliseconds kHealthCheckTimeout = 1s;
+// Allows for a backend whose clock is slightly behind.
+constexpr Duration kIssueTimeMargin = 20ms;
 
 void check_name(std::string_view parameter, const std::string& name) {
   if (auth::is_valid_name(name)) return;
@@ -23,34 +28,45 @@ void check_name(std::string_view parameter, const std::string& name) {
                                    parameter, auth::kMaxNameSize));
 }
 
-nlohmann::json send_to_node(const admin::AdminClient& client,
-                            const directory::AdminRequest& request) {
-  if (request.action == Action::kKick) {
-    return client.request_json(Method::kPost, "/v1/kick",
-                               {{"call", request.call_name}, {"identity", request.identity}});
+HttpError make_outdated_error() {
+  constexpr auto kReason = membership::RefusalReason::kOutdatedReplica;
+  return {409, describe_refusal(kReason), to_string(kReason)};
+}
+
+// Returns the body of a successful response.
+std::string send_to_node(const admin::AdminClient& client, const directory::AdminRequest& request,
+                         http::QueryParameters query) {
+  const auto* route = std::ranges::find(kUpdateRoutes, request.action, &UpdateRoute::action);
+  const bool is_update = route != kUpdateRoutes.end();
+  http::HttpResponse response;
+  if (is_update || request.action == Action::kKick) {
+    const std::string body = is_update ? serialize_update(request) : "";
+    query["call"] = request.call_name;
+    if (!request.identity.empty()) query["identity"] = request.identity;
+    if (is_update) query["digest"] = compute_body_digest(body);
+    response =
+        client.send_request(Method::kPost, is_update ? route->path : "/v1/kick", query, body);
+  } else {
+    response =
+        client.send_request(request.action == Action::kEnd ? Method::kDelete : Method::kGet,
+                            "/v1/calls/" + http::encode_url_component(request.call_name), query);
   }
-  return client.request_json(request.action == Action::kEnd ? Method::kDelete : Method::kGet,
-                             "/v1/calls/" + http::encode_url_component(request.call_name));
+  try {
+    admin::check_status(response);
+  } catch (const HttpError& error) {
+    // Release 0.5.0 has no such route.
+    if (is_update && error.get_status() == 404 && error.get_code().empty())
+      throw make_outdated_error();
+    throw;
+  }
+  return std::move(response.body);
 }
 
-}  // namespace
-
-admin::AdminClient DirectoryAdmin::make_client(size_t node_index,
-                                               std::chrono::milliseconds timeout) const {
-  const SocketAddress& address = cluster->directories[node_index].admin_address.advertised;
-  return {address.get_host(), address.port, token, timeout};
-}
-
-bool DirectoryAdmin::check_readiness(size_t node_index) const {
-  return make_client(node_index, kHealthCheckTimeout)
-             .send_request(Method::kGet, "/readyz")
-             .status == 200;
-}
-
-nlohmann::json send_call_request(const DirectoryAdmin& directory,
-                                 const directory::AdminRequest& request) {
+std::string send_to_replica(const DirectoryAdmin& directory, const directory::AdminRequest& request,
+                            const http::QueryParameters& query) {
   check_name("the call name", request.call_name);
-  if (request.action == Action::kKick) check_name("the identity", request.identity);
+  if (request.action == Action::kKick || request.action == Action::kUpdateMember)
+    check_name("the identity", request.identity);
   const std::vector<cluster::DirectoryNode>& nodes = directory.cluster->directories;
   std::vector<size_t> indexes = membership::get_call_nodes(*directory.cluster, request.call_name);
   std::stable_partition(indexes.begin(), indexes.end(),
@@ -69,10 +85,10 @@ nlohmann::json send_call_request(const DirectoryAdmin& directory,
         continue;
       }
       is_change_sent = request.action != Action::kShow;
-      return send_to_node(directory.make_client(index, kCallRequestTimeout), request);
+      return send_to_node(directory.make_client(index, kCallRequestTimeout), request, query);
     } catch (const HttpError& error) {
       const int status = error.get_status();
-      if (status == 400 || status == 404) throw;
+      if (status == 400 || status == 404 || status == 409) throw;
       unauthorized_count += status == 401 ? 1 : 0;
       // 401 and 421 come from a node with another keys file or placement than the requester's.
       const bool is_refused = status == 401 || status == 421 || status == 503;
@@ -87,6 +103,50 @@ nlohmann::json send_call_request(const DirectoryAdmin& directory,
   throw HttpError(unauthorized_count >= membership::get_quorum_size(replica_count) ? 401 : 503,
                   fmt::format("no directory replica could serve call {:?}\n  {}", request.call_name,
                               fmt::join(failures, "\n  ")));
+}
+
+}  // namespace
+
+DirectoryAdmin DirectoryAdmin::from_node(const directory::ReplicaOptions& node,
+                                         bool is_admin_token_disputed) {
+  return {node.cluster,
+          is_admin_token_disputed ? cluster::derive_peer_token(node.keys.directory_link.front())
+                                  : node.keys.admin.front(),
+          node.node_name};
+}
+
+admin::AdminClient DirectoryAdmin::make_client(size_t node_index,
+                                               std::chrono::milliseconds timeout) const {
+  const SocketAddress& address = cluster->directories[node_index].admin_address.advertised;
+  return {address.get_host(), address.port, token, timeout};
+}
+
+bool DirectoryAdmin::check_readiness(size_t node_index) const {
+  return make_client(node_index, kHealthCheckTimeout)
+             .send_request(Method::kGet, "/readyz")
+             .status == 200;
+}
+
+nlohmann::json send_call_request(const DirectoryAdmin& directory,
+                                 const directory::AdminRequest& request) {
+  nlohmann::json roster = nlohmann::json::parse(send_to_replica(directory, request, {}), nullptr,
+                                                /*allow_exceptions=*/false);
+  if (!roster.is_object()) throw HttpError(502, "the directory's answer is no roster");
+  return roster;
+}
+
+membership::Roster fetch_roster(const DirectoryAdmin& directory,
+                                const directory::AdminRequest& request) {
+  std::optional<membership::Roster> roster =
+      membership::decode_roster(send_to_replica(directory, request, {{"format", "binary"}}));
+  if (!roster || roster->call_name != request.call_name) throw make_outdated_error();
+  return std::move(*roster);
+}
+
+void wait_for_next_issue_time() {
+  const WallTime now = io::read_wall_clock();
+  std::this_thread::sleep_for(std::chrono::floor<std::chrono::seconds>(now) + 1s - now +
+                              kIssueTimeMargin);
 }
 
 }  // namespace listcast::backend

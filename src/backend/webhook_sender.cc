@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "backend/json_format.h"
+#include "backend/livekit_webhook.h"
 #include "crypto/keys.h"
 #include "io/clock.h"
 
@@ -15,6 +16,8 @@ namespace {
 
 constexpr size_t kMaxRequestCount = 8;
 constexpr size_t kBatchSize = 100;
+// LiveKit's format takes a request per event, and a failure repeats the whole batch.
+constexpr size_t kLiveKitBatchSize = 4;
 // Each request costs a TLS handshake, so a small batch is followed by a pause.
 constexpr Duration kBatchInterval = 100ms;
 constexpr std::chrono::milliseconds kRequestTimeout = 10s;
@@ -28,6 +31,12 @@ std::string compute_signature(const std::string& key, const std::string& content
   crypto_auth_hmacsha256_update(&state, as_bytes(content).data(), content.size());
   crypto_auth_hmacsha256_final(&state, digest.data());
   return "v1," + absl::Base64Escape(std::string(as_text(digest)));
+}
+
+std::string serialize_events(const directory::EventBatch& batch) {
+  nlohmann::json events = nlohmann::json::array();
+  for (const directory::CallEvent& event : batch.events) events.push_back(format_event(event));
+  return http::serialize_json({{"events", std::move(events)}});
 }
 
 }  // namespace
@@ -47,8 +56,8 @@ http::HeaderFields sign_webhook(const std::vector<std::string>& keys, const std:
           {"webhook-signature", fmt::to_string(fmt::join(signatures, " "))}};
 }
 
-WebhookSender::WebhookSender(WebhookConfig config, io::EventLoop& loop)
-    : config_(std::move(config)), loop_(loop) {
+WebhookSender::WebhookSender(WebhookConfig config, cluster::TokenKey token_key, io::EventLoop& loop)
+    : config_(std::move(config)), token_key_(std::move(token_key)), loop_(loop) {
   try {
     client_ = std::make_unique<http::AsyncClient>(config_.ca_file);
   } catch (const std::invalid_argument& error) {
@@ -76,11 +85,12 @@ void WebhookSender::exchange_batches(TimePoint now, directory::Replica& replica,
     status.error = error;
     return true;
   });
+  const size_t batch_size = config_.is_livekit ? kLiveKitBatchSize : kBatchSize;
   // A receiver that fails gets one request at a time.
   while (now >= request_time_ && requests_.size() < (retry_delay_ > 0s ? 1 : kMaxRequestCount)) {
-    directory::EventBatch batch = replica.take_events(now, kBatchSize);
+    directory::EventBatch batch = replica.take_events(now, batch_size);
     if (batch.events.empty()) break;
-    if (batch.events.size() < kBatchSize) request_time_ = now + kBatchInterval;
+    if (batch.events.size() < batch_size) request_time_ = now + kBatchInterval;
     start_request(std::move(batch));
   }
 }
@@ -90,20 +100,30 @@ void WebhookSender::cancel_requests(TimePoint now, directory::Replica& replica) 
 }
 
 void WebhookSender::start_request(directory::EventBatch batch) {
-  nlohmann::json events = nlohmann::json::array();
-  for (const directory::CallEvent& event : batch.events) events.push_back(format_event(event));
-  std::string body = http::serialize_json({{"events", std::move(events)}});
-  http::HeaderFields fields = sign_webhook(config_.keys, body, io::read_wall_clock());
+  const auto bodies = std::make_shared<const std::vector<std::string>>(
+      config_.is_livekit ? format_livekit_events(batch) : std::vector{serialize_events(batch)});
   const auto promise = std::make_shared<std::promise<std::string>>();
   requests_.push_back({std::move(batch), promise->get_future()});
-  const auto finish_request = [&loop = loop_, promise](const std::string& error) {
+  post_bodies(bodies, 0, [&loop = loop_, promise](const std::string& error) {
     promise->set_value(error);
     loop.post([] {});
-  };
+  });
+}
+
+void WebhookSender::post_bodies(const Bodies& bodies, size_t index,
+                                const http::AsyncClient::ErrorHandler& finish_request) {
+  if (index == bodies->size()) return finish_request("");
+  const std::string& body = (*bodies)[index];
+  const WallTime now = io::read_wall_clock();
+  http::HeaderFields fields =
+      config_.is_livekit
+          ? http::HeaderFields{{"Content-Type", "application/webhook+json"},
+                               {"Authorization", auth::create_webhook_token(token_key_, body, now)}}
+          : sign_webhook(config_.keys, body, now);
   try {
     client_->post_body(
-        config_.url, std::move(fields), std::move(body), kRequestTimeout,
-        [finish_request] { finish_request(""); }, finish_request);
+        config_.url, std::move(fields), body, kRequestTimeout,
+        [=, this] { post_bodies(bodies, index + 1, finish_request); }, finish_request);
   } catch (const std::system_error& error) {
     finish_request(error.what());
   }

@@ -24,7 +24,9 @@ struct WebhookStatus {
 class WebhookSender {
  public:
   // Throws std::runtime_error if the CA file cannot be loaded.
-  WebhookSender(WebhookConfig config, io::EventLoop& loop);
+  WebhookSender(WebhookConfig config, cluster::TokenKey token_key, io::EventLoop& loop);
+
+  ~WebhookSender() { client_->stop(); }
 
   // Reports the finished requests to `replica`, and starts new ones. Call it after each iteration
   // of the loop, which a finished request ends.
@@ -39,9 +41,16 @@ class WebhookSender {
     std::future<std::string> result;
   };
 
+  using Bodies = std::shared_ptr<const std::vector<std::string>>;
+
   void start_request(directory::EventBatch batch);
+  // Posts the bodies from `index` on, in order, until one fails. It also runs on the client's
+  // thread.
+  void post_bodies(const Bodies& bodies, size_t index,
+                   const http::AsyncClient::ErrorHandler& finish_request);
 
   const WebhookConfig config_;
+  const cluster::TokenKey token_key_;
   io::EventLoop& loop_;
   std::vector<Request> requests_;
   // Not zero while the receiver fails.

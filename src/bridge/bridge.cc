@@ -14,11 +14,6 @@ namespace {
 constexpr std::array kTransportModeNames = {"connecting", "relay", "mixed", "direct"};
 constexpr Duration kPlayerCheckInterval = 200ms;
 
-ContextOptions select_application_loop(ContextOptions options) {
-  options.threading = Threading::kApplicationLoop;
-  return options;
-}
-
 std::filesystem::path create_sdp_directory(std::filesystem::path directory,
                                            std::string_view own_identity) {
   if (directory.empty()) directory = "sdp/" + encode_file_stem(own_identity, 0);
@@ -29,22 +24,18 @@ std::filesystem::path create_sdp_directory(std::filesystem::path directory,
 }  // namespace
 
 Bridge::Bridge(io::EventLoop& loop, const BridgeOptions& options, EventHandler handle_event)
-    : loop_(loop),
-      handle_event_(std::move(handle_event)),
+    : LocalMember(loop, options.member, std::move(handle_event)),
       port_allocator_(options.first_rtp_address),
       output_socket_(options.first_rtp_address.with_port(0)),
-      context_(select_application_loop(options.context)),
-      client_(context_, options.client, *this),
-      outputs_(output_socket_, create_sdp_directory(options.sdp_directory, client_.get_identity()),
+      outputs_(output_socket_,
+               create_sdp_directory(options.sdp_directory, get_client().get_identity()),
                options.rejoin_timeout) {
   for (const InputOptions& input : options.inputs) open_input(input, options.first_rtp_address);
-  loop_.add_reader(context_.get_descriptor(), [this] { context_.process_events(); });
-  loop_.add_reader(output_socket_.get_descriptor(), [this] { receive_player_feedback(); });
+  get_loop().add_reader(output_socket_.get_descriptor(), [this] { receive_player_feedback(); });
 }
 
 Bridge::~Bridge() {
-  loop_.remove_reader(context_.get_descriptor());
-  loop_.remove_reader(output_socket_.get_descriptor());
+  get_loop().remove_reader(output_socket_.get_descriptor());
 }
 
 void Bridge::process_events(TimePoint deadline) {
@@ -56,12 +47,12 @@ void Bridge::process_events(TimePoint deadline) {
     }
     deadline = std::min(deadline, player_check_time_);
   }
-  loop_.run_once(std::min(deadline, outputs_.get_next_deadline()));
+  get_loop().run_once(std::min(deadline, outputs_.get_next_deadline()));
   outputs_.handle_timeout(io::read_clock());
   for (RtpInput& input : inputs_) input.handle_timeout(io::read_clock());
 }
 
-void Bridge::report_statistics() {
+void Bridge::finish_work() {
   InputStatistics input;
   for (const RtpInput& entry : inputs_) {
     input.malformed_packet_count += entry.get_statistics().malformed_packet_count;
@@ -70,8 +61,8 @@ void Bridge::report_statistics() {
     input.other_payload_type_count += entry.get_statistics().other_payload_type_count;
     input.refused_packet_count += entry.get_statistics().refused_packet_count;
   }
-  const ClientStatistics client = client_.get_statistics();
-  handle_event_(
+  const ClientStatistics client = get_client().get_statistics();
+  report_event(
       {{"event", "summary"},
        {"sent_packet_count", client.sent_packet_count},
        {"sent_payload_bytes", client.sent_payload_bytes},
@@ -92,32 +83,9 @@ void Bridge::report_statistics() {
                   client.delivered_packet_count, client.lost_packet_count, client.failover_count));
 }
 
-void Bridge::on_request_completed(const RequestResult& result) {
-  if (result.kind == RequestKind::kRefreshToken) {
-    const std::string verdict(result.outcome == RequestOutcome::kUnknown ? "unknown"
-                                                                         : to_string(result.error));
-    return handle_event_(
-        {{"event", "reload"}, {"result", verdict}},
-        fmt::format("reload: {}{}{}", verdict, result.message.empty() ? "" : ": ", result.message));
-  }
-  if (result.kind != RequestKind::kJoin || result.outcome != RequestOutcome::kSaved) return;
-  handle_event_({{"event", "joined"},
-                 {"call", client_.get_call_name()},
-                 {"identity", client_.get_identity()},
-                 {"member_id", result.member_id}},
-                fmt::format("joined {} as {}", client_.get_call_name(), client_.get_identity()));
-}
-
 void Bridge::on_roster_changed(const RosterInfo& roster) {
   if (!outputs_.update_members(io::read_clock(), roster.members)) return;
-  std::vector<std::string> identities(roster.members.size());
-  std::ranges::transform(roster.members, identities.begin(), &MemberInfo::identity);
-  handle_event_({{"event", "roster"}, {"version", roster.version}, {"members", identities}},
-                fmt::format("members: {}", fmt::join(identities, ", ")));
-}
-
-void Bridge::on_removed(RemovalReason reason) {
-  removal_reason_ = reason;
+  report_roster(roster);
 }
 
 void Bridge::on_packet(const PacketView& packet) {
@@ -130,15 +98,15 @@ void Bridge::on_gap(const Gap& gap) {
   if (RtpOutput* output = outputs_.find_output(gap.sender_id)) output->handle_gap(gap);
   if (gap.reason == GapReason::kSkipped) return;
   const bool is_loss = gap.reason == GapReason::kLost;
-  handle_event_({{"event", is_loss ? "loss" : "interruption"},
-                 {"identity", gap.sender_identity},
-                 {"track_id", gap.track_id},
-                 {"first_sequence", gap.first_sequence},
-                 {"next_sequence", gap.next_sequence},
-                 {"packet_count", is_loss ? nlohmann::json(gap.count) : nlohmann::json()}},
-                fmt::format("lost {} packets of {}, track {}",
-                            is_loss ? std::to_string(gap.count) : "an unknown number of",
-                            gap.sender_identity, gap.track_id));
+  report_event({{"event", is_loss ? "loss" : "interruption"},
+                {"identity", gap.sender_identity},
+                {"track_id", gap.track_id},
+                {"first_sequence", gap.first_sequence},
+                {"next_sequence", gap.next_sequence},
+                {"packet_count", is_loss ? nlohmann::json(gap.count) : nlohmann::json()}},
+               fmt::format("lost {} packets of {}, track {}",
+                           is_loss ? std::to_string(gap.count) : "an unknown number of",
+                           gap.sender_identity, gap.track_id));
 }
 
 void Bridge::on_track_event(TrackEvent event, const TrackInfo& track) {
@@ -158,8 +126,8 @@ void Bridge::on_keyframe_request(uint8_t track_id) {
   for (RtpInput& input : inputs_) {
     if (input.get_track_id() == track_id) input.request_keyframe();
   }
-  handle_event_({{"event", "keyframe_request"}, {"track_id", track_id}},
-                fmt::format("a receiver waits for a keyframe on track {}", track_id));
+  report_event({{"event", "keyframe_request"}, {"track_id", track_id}},
+               fmt::format("a receiver waits for a keyframe on track {}", track_id));
 }
 
 void Bridge::on_target_bit_rate(uint64_t bits_per_second) {
@@ -168,18 +136,18 @@ void Bridge::on_target_bit_rate(uint64_t bits_per_second) {
     if (input.is_video()) input.set_bit_rate(bits_per_second / video_count);
   }
   if (bits_per_second == kUnlimitedBitRate) {
-    return handle_event_({{"event", "target_bit_rate"}, {"bits_per_second", nullptr}},
-                         "the uplink shows no limit");
+    return report_event({{"event", "target_bit_rate"}, {"bits_per_second", nullptr}},
+                        "the uplink shows no limit");
   }
-  handle_event_({{"event", "target_bit_rate"}, {"bits_per_second", bits_per_second}},
-                fmt::format("the uplink carries {} kbit/s of video", bits_per_second / 1000));
+  report_event({{"event", "target_bit_rate"}, {"bits_per_second", bits_per_second}},
+               fmt::format("the uplink carries {} kbit/s of video", bits_per_second / 1000));
 }
 
 void Bridge::on_transport_changed(const TransportStatus& status) {
   const char* mode = kTransportModeNames[to_integer(status.mode)];
   const size_t withheld_count = status.withheld_tracks.size();
-  handle_event_({{"event", "transport"}, {"mode", mode}, {"withheld_track_count", withheld_count}},
-                fmt::format("transport: {}, {} tracks withheld", mode, withheld_count));
+  report_event({{"event", "transport"}, {"mode", mode}, {"withheld_track_count", withheld_count}},
+               fmt::format("transport: {}, {} tracks withheld", mode, withheld_count));
 }
 
 void Bridge::receive_player_feedback() {
@@ -188,7 +156,7 @@ void Bridge::receive_player_feedback() {
     for (const uint32_t ssrc : content.keyframe_request_ssrcs) {
       for (const auto& [member_id, output] : outputs_.get_outputs()) {
         const std::optional<uint8_t> track_id = output.find_video_track(ssrc);
-        if (track_id) client_.request_keyframe(member_id, *track_id);
+        if (track_id) get_client().request_keyframe(member_id, *track_id);
       }
     }
   }
@@ -199,7 +167,7 @@ void Bridge::request_keyframes_for_new_players(TimePoint now) {
   const BoundSockets sockets = read_bound_sockets();
   for (auto& [member_id, output] : outputs_.get_outputs()) {
     for (const uint8_t track_id : output.poll_keyframe_requests(now, sockets)) {
-      client_.request_keyframe(member_id, track_id);
+      get_client().request_keyframe(member_id, track_id);
     }
   }
 }
@@ -209,14 +177,14 @@ void Bridge::open_input(const InputOptions& input, const SocketAddress& host) {
   if (input.port == 0) ports = port_allocator_.reserve_ports();
   const SocketAddress address = ports ? ports->get_rtp_address() : host.with_port(input.port);
   const RtpInput& opened =
-      inputs_.emplace_back(loop_, client_, *input.codec, address, input.feedback_port,
+      inputs_.emplace_back(get_loop(), get_client(), *input.codec, address, input.feedback_port,
                            std::bind_front(&Bridge::report_warning, this));
-  handle_event_({{"event", "input"},
-                 {"track_id", opened.get_track_id()},
-                 {"codec", input.codec->name},
-                 {"host", address.get_host()},
-                 {"port", address.port}},
-                fmt::format("send {} to rtp://{}", input.codec->name, address.to_string()));
+  report_event({{"event", "input"},
+                {"track_id", opened.get_track_id()},
+                {"codec", input.codec->name},
+                {"host", address.get_host()},
+                {"port", address.port}},
+               fmt::format("send {} to rtp://{}", input.codec->name, address.to_string()));
 }
 
 void Bridge::open_output(RtpOutput& output, const TrackInfo& track) {
@@ -224,20 +192,16 @@ void Bridge::open_output(RtpOutput& output, const TrackInfo& track) {
   if (!codec)
     throw std::runtime_error(fmt::format("codec {:?} is not bridged", track.config.codec));
   const SocketAddress address = output.add_track(track, *codec, port_allocator_);
-  handle_event_({{"event", "output"},
-                 {"identity", output.get_identity()},
-                 {"track_id", track.track_id},
-                 {"codec", codec->name},
-                 {"payload_type", codec->payload_type},
-                 {"host", address.get_host()},
-                 {"port", address.port},
-                 {"sdp_file", output.get_sdp_file().string()}},
-                fmt::format("{} of {} arrives on {}; play {}", codec->name, output.get_identity(),
-                            address.to_string(), output.get_sdp_file().string()));
-}
-
-void Bridge::report_warning(const std::string& message) {
-  handle_event_({{"event", "warning"}, {"message", message}}, "warning: " + message);
+  report_event({{"event", "output"},
+                {"identity", output.get_identity()},
+                {"track_id", track.track_id},
+                {"codec", codec->name},
+                {"payload_type", codec->payload_type},
+                {"host", address.get_host()},
+                {"port", address.port},
+                {"sdp_file", output.get_sdp_file().string()}},
+               fmt::format("{} of {} arrives on {}; play {}", codec->name, output.get_identity(),
+                           address.to_string(), output.get_sdp_file().string()));
 }
 
 }  // namespace listcast::bridge

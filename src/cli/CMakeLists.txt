@@ -17,4 +17,5 @@ target_link_libraries(listcast PRIVATE
   listcast_monitor
   listcast_membership
   listcast_node
+  listcast_record
 )

@@ -46,7 +46,7 @@ class ListCommand final : public Command {
   CommonOptions options_;
 };
 
-const Registration<ListCommand> kList("call list", "List the calls that have members");
+const Registration<ListCommand> kList("call list", "List the calls that have not ended");
 
 }  // namespace
 }  // namespace listcast::cli

@@ -40,8 +40,8 @@ void check_no_node_answers(const cluster::ClusterConfig& config) {
 
 }  // namespace
 
-LocalCluster::LocalCluster(std::filesystem::path state_directory)
-    : state_directory_(std::move(state_directory)) {
+LocalCluster::LocalCluster(std::filesystem::path state_directory, LocalOptions options)
+    : state_directory_(std::move(state_directory)), options_(std::move(options)) {
   std::filesystem::create_directories(state_directory_ / "logs");
 }
 
@@ -128,6 +128,10 @@ void LocalCluster::start_node(const NodeSummary& node) {
   if (node.kind == "directory") {
     options.arguments.insert(options.arguments.end(),
                              {"--marker-scope", std::filesystem::canonical(state_directory_)});
+    if (!options_.livekit_webhook_url.empty()) {
+      options.environment["LISTCAST_BACKEND_FILE"] =
+          write_livekit_backend_file(state_directory_, options_.livekit_webhook_url);
+    }
   }
   processes_.emplace(node.name, options);
 }

@@ -10,10 +10,15 @@
 
 namespace listcast::cli {
 
+struct LocalOptions {
+  // Where the directory nodes post LiveKit's events, or empty.
+  std::string livekit_webhook_url;
+};
+
 // One process per node of the cluster file in a state directory. The destructor stops them all.
 class LocalCluster {
  public:
-  explicit LocalCluster(std::filesystem::path state_directory);
+  LocalCluster(std::filesystem::path state_directory, LocalOptions options);
   LocalCluster(const LocalCluster&) = delete;
   LocalCluster& operator=(const LocalCluster&) = delete;
   ~LocalCluster();
@@ -36,6 +41,7 @@ class LocalCluster {
   void start_node(const NodeSummary& node);
 
   std::filesystem::path state_directory_;
+  const LocalOptions options_;
   cluster::ClusterConfig config_;
   std::map<std::string, io::ChildProcess> processes_;
   size_t ready_count_ = 0;

@@ -85,6 +85,15 @@ void write_livekit_environment(const fs::path& directory, const cluster::Cluster
       fs::perms::owner_read | fs::perms::owner_write);
 }
 
+fs::path write_livekit_backend_file(const fs::path& directory, const std::string& webhook_url) {
+  fs::path file = directory / "livekit-backend.toml";
+  cluster::write_text_file(
+      file,
+      fmt::format("version = 1\n\n[webhook]\nformat = \"livekit\"\nurl = {:?}\n", webhook_url),
+      fs::perms::owner_read | fs::perms::owner_write);
+  return file;
+}
+
 void replace_generated_cluster(const fs::path& directory, const cluster::ClusterConfig& config,
                                const cluster::ClusterKeys& keys) {
   const std::set<fs::path> generated_paths =

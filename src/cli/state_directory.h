@@ -23,6 +23,10 @@ std::filesystem::path get_node_log_file(const std::filesystem::path& directory,
 void write_livekit_environment(const std::filesystem::path& directory,
                                const cluster::ClusterConfig& config);
 
+// Returns the path of a backend file whose webhook has LiveKit's format.
+std::filesystem::path write_livekit_backend_file(const std::filesystem::path& directory,
+                                                 const std::string& webhook_url);
+
 // Writes a new cluster's files, and removes the cluster that an earlier call wrote, with its data
 // and logs. Throws a CommandError, having changed nothing, if any other file would be replaced.
 void replace_generated_cluster(const std::filesystem::path& directory,

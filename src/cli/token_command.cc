@@ -6,6 +6,7 @@
 #include "auth/token.h"
 #include "cli/check_name.h"
 #include "cli/common_options.h"
+#include "cli/profile_options.h"
 #include "cluster/key_roles.h"
 #include "io/clock.h"
 
@@ -32,6 +33,14 @@ class CreateTokenCommand final : public Command {
     app.add_flag_callback(
         "--no-share-address", [&] { grants.can_share_address = false; },
         "Hide the participant's IP address, which disables direct delivery");
+    add_sources_option(app, "--publish-sources", grants.publish_sources,
+                       "The only sources that it may send");
+    app.add_option("--publish-data", grants.data_override,
+                   "Whether it may send data messages; by default, if it may send media");
+    app.add_flag("--update-profile", grants.can_update_profile,
+                 "Let it change its own name, metadata and attributes");
+    app.add_flag("--hidden", grants.is_hidden, "Join unseen, as a recorder or a bot does");
+    add_profile_options(app, profile_);
     options_.add_all_options(app);
   }
 
@@ -41,6 +50,7 @@ class CreateTokenCommand final : public Command {
     const cluster::ClusterKeys keys = options_.load_keys();
     cluster::require_keys(keys, cluster::KeyRole::kBackend);
     check_lifetime();
+    auth::apply_update(profile_, claims_.profile);
     claims_.issue_time = io::read_wall_clock();
     claims_.expiry = *claims_.issue_time + std::chrono::seconds(lifetime_seconds_);
     std::string token;
@@ -71,6 +81,7 @@ class CreateTokenCommand final : public Command {
 
   CommonOptions options_;
   auth::TokenClaims claims_;
+  ProfileUpdate profile_;
   uint32_t lifetime_seconds_ = 3600;
 };
 

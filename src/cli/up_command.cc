@@ -94,6 +94,9 @@ class UpCommand final : public Command {
                  "Run the cluster.toml, keys.toml and data already in the state directory")
         ->excludes("--sites", "--relays-per-site", "--gateways-per-site", "--replicas", "--workers",
                    "--ipv6");
+    app.add_option("--livekit-webhook", local_options_.livekit_webhook_url,
+                   "Post LiveKit's webhook events to this URL")
+        ->type_name("URL");
     options_.add_json_option(app);
     app.footer(
         "SIGINT and SIGTERM stop the cluster. SIGHUP applies changes to its cluster and keys "
@@ -104,7 +107,7 @@ class UpCommand final : public Command {
     io::SignalReader signals({SIGINT, SIGTERM, SIGHUP, SIGCHLD});
     const io::FileDescriptor lock = lock_state_directory(state_directory_);
     if (!is_existing_) generate_files();
-    LocalCluster cluster(state_directory_);
+    LocalCluster cluster(state_directory_, local_options_);
     cluster.apply_cluster_file();
     if (!wait_until_ready(cluster, signals)) return ExitCode::kSuccess;
     print_cluster(cluster);
@@ -172,6 +175,7 @@ class UpCommand final : public Command {
   }
 
   CommonOptions options_;
+  LocalOptions local_options_;
   cluster::ClusterSpec spec_{.name = "local", .monitor_count = 1};
   uint32_t site_count_ = 3;
   uint32_t relays_per_site_ = 2;

@@ -321,6 +321,7 @@ void ClientCore::Implementation::start_membership(TimePoint now, const crypto::K
   close_media_sessions(now);
   events_.discard_call_events();
   auto membership = std::make_unique<Membership>(get_cluster(), sink_, random_);
+  membership->directory.set_track_source([this] { return settings.tracks.summarize_tracks(); });
   const MediaSession::Dependencies dependencies{settings,
                                                 membership->directory,
                                                 has_pending_events_,
@@ -361,6 +362,7 @@ void ClientCore::Implementation::end_membership(TimePoint now) {
   for (DataResult& result : media_session.get_data_exchange().finish_messages(now))
     events_.push_event(std::move(result));
   media_session.stop_media();
+  settings.tracks.set_blocked_sources(0);
   events_.discard_call_events();
   statistics.failover_count += media_session.get_failover_count();
   roster = {};
@@ -488,6 +490,8 @@ bool ClientCore::Implementation::adopt_roster(TimePoint now) {
   // A new incarnation starts without a limit.
   if (!std::exchange(current_->is_joined, true) && delivered_target_bit_rate_ != kUnlimitedBitRate)
     events_.push_event(TargetBitRate{kUnlimitedBitRate});
+  const membership::Member* member = directory.get_roster().find_member(directory.get_member_id());
+  settings.tracks.set_blocked_sources(member != nullptr ? member->get_blocked_sources() : 0);
   current_->media_session->apply_roster(now);
   roster = to_public_roster(directory.get_roster(), directory.get_member_id());
   return true;

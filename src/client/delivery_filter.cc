@@ -11,8 +11,10 @@ Peer* find_accepted_peer(const PeerTable& peers, uint32_t sender_id) {
 // Returns null if the packet is filtered.
 Peer* find_accepted_sender(const PeerTable& peers, const PacketView& packet) {
   Peer* peer = find_accepted_peer(peers, packet.sender_id);
-  return peer != nullptr && packet.sequence >= peer->first_sequences[packet.track_id] ? peer
-                                                                                      : nullptr;
+  const bool is_accepted = peer != nullptr &&
+                           packet.sequence >= peer->first_sequences[packet.track_id] &&
+                           !peer->restrictions.blocks_packet(packet.kind, packet.track_id);
+  return is_accepted ? peer : nullptr;
 }
 
 Gap report_gap(Peer& peer, uint8_t track_id, uint64_t end_sequence, GapReason reason,

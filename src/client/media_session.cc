@@ -85,6 +85,11 @@ void MediaSession::apply_roster(TimePoint now) {
     peer->member = other;
     peer->member.locators = locators;
     peer->is_permitted = membership::is_subscribed(other, *member);
+    if (peer->restrictions.set_member(other)) {
+      control_.apply_restrictions(*peer);
+      // The sender may have learned of an unmute first, and sent its keyframe already.
+      if (peer->is_accepted) receiver_.resume_delivery(now, *peer);
+    }
     peer->channel.set_roster_version(now, roster.version);
   }
   find_local_peers();

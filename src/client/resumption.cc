@@ -39,7 +39,7 @@ void encode_settings(const ClientSettings& settings, proto::ResumptionState& sta
   for (const TrackCatalog::Entry& entry : settings.tracks.get_entries()) {
     proto::CatalogEntry& track = *state.add_tracks();
     track.set_is_published(entry.is_published);
-    track.set_is_muted(entry.is_muted);
+    track.set_is_muted(entry.is_muted_by_application);
     track.set_generation(entry.generation);
     track.set_is_video(entry.config.kind == TrackKind::kVideo);
     track.set_codec(entry.config.codec);

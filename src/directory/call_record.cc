@@ -96,6 +96,7 @@ bool CallRecord::restore_call(int64_t backup_time_ms, bool keeps_members) {
   const uint32_t lost_member_count = value_.last_member_id() - base_->last_member_id();
   value_.set_last_event_sequence(value_.last_event_sequence() +
                                  2 * (lost_member_count + kMaxCallSize));
+  value_.set_last_restored_member_id(base_->last_member_id());
   for (proto::MemberSecret& member : *value_.mutable_members()) {
     if (member.restored_presence_ms() == 0) member.set_restored_presence_ms(presence_ms);
   }
@@ -500,6 +501,7 @@ void CallRecord::start_call() {
   value_.set_last_event_ms(0);
   value_.set_event_id_suffix(0);
   value_.clear_earliest_start_ms();
+  value_.clear_last_restored_member_id();
   get_roster().removals.clear();
 }
 
@@ -550,7 +552,11 @@ int64_t CallRecord::add_event(CallEvent::Type type, const Member* member, int64_
   event.set_earliest_start_ms(earliest_start_ms);
   if (type == CallEvent::Type::kMemberLeft || type == CallEvent::Type::kCallEnded) {
     event.set_reason(to_integer(last_reason_));
-    event.set_earliest_end_ms(earliest_end_ms_);
+    const bool is_restored =
+        value_.has_last_restored_member_id() &&
+        (member == nullptr || to_integer(member->id) <= value_.last_restored_member_id());
+    event.set_earliest_end_ms(is_restored && earliest_end_ms_ == 0 ? event.time_ms()
+                                                                   : earliest_end_ms_);
   }
   if (member != nullptr) {
     event.set_member_id(to_integer(member->id));

@@ -5,7 +5,6 @@
 #include "auth/ticket.h"
 #include "directory/call_record.h"
 #include "directory/revocation.h"
-#include "listcast/types.h"
 #include "membership/protocol.h"
 #include "membership/roster_codec.h"
 
@@ -70,18 +69,6 @@ std::optional<uint32_t> find_identity_hash(Shard& shard, const std::string& call
 auth::TokenResult verify_token(const NodeContext& context, std::string_view token, WallTime time) {
   return auth::verify_token(context.options.keys.token, token, time,
                             context.options.cluster->directory.max_token_lifetime);
-}
-
-void record_tracks(ClientSession& client, const membership::proto::Request& request) {
-  if (request.track_version() <= client.track_version) return;
-  client.track_version = request.track_version();
-  client.tracks.clear();
-  for (const membership::proto::TrackSummary& track : request.tracks()) {
-    if (client.tracks.size() < kMaxTracksPerMember && track.label().size() <= kMaxTrackLabelBytes &&
-        auth::is_valid_utf8(track.label())) {
-      client.tracks.push_back({track.label(), track.is_video(), track.is_muted()});
-    }
-  }
 }
 
 }  // namespace
@@ -202,7 +189,10 @@ void ClientService::handle_record(TimePoint /*now*/, link::Session& session, uin
   record_join_age(client, request);
   if (request.kind() == Request::POLL || request.kind() == Request::ACKNOWLEDGE) {
     ++context_.counters.poll_count;
-    record_tracks(client, request);
+    if (request.lists_tracks()) {
+      client.track_time = context_.now;
+      client.tracks = membership::decode_tracks(request.tracks());
+    }
     watches_.handle_poll(client, request);
   } else {
     submit_request(client, request);

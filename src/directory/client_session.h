@@ -35,8 +35,9 @@ struct ClientSession {
   TimePoint establishment_time;
   std::optional<Duration> join_age;
 
-  // From its polls. See membership::TrackSummary.
-  uint32_t track_version = 0;
+  // When the member was last asked for its tracks, and its latest answer.
+  TimePoint track_request_time = TimePoint::min();
+  std::optional<TimePoint> track_time;
   std::vector<membership::TrackSummary> tracks;
 
   bool is_watching = false;

@@ -135,6 +135,7 @@ void EventOutbox::check_register(const std::string& name, PendingRegister& pendi
         batch.events.push_back(decode_event(name, event));
     }
     batch.sources.emplace_back(name, last_version);
+    batch.values.push_back(entry.commit->value);
     schedule_check(name, pending, kNever);
   } else if (get_last_event_version(*entry.value) > pending.delivered_version &&
              context_.now >= entry.vote_time + kCheckInterval && !proposer_.has_operations(name)) {

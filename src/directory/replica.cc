@@ -9,7 +9,6 @@
 #include "directory/acceptor.h"
 #include "directory/anti_entropy.h"
 #include "directory/call_events.h"
-#include "directory/call_record.h"
 #include "directory/change_notifier.h"
 #include "directory/client_service.h"
 #include "directory/empty_call_expiry.h"
@@ -591,20 +590,12 @@ std::optional<std::string> Replica::find_committed_roster(const std::string& cal
   return entry->commit->value->roster();
 }
 
-std::map<MemberId, MemberTracks> Replica::list_tracks(const std::string& call_name,
-                                                      CallId call_id) const {
-  Shard* shard = implementation_->context_.find_call_shard(call_name);
+std::map<MemberId, MemberTracks> Replica::poll_tracks(TimePoint now, const std::string& call_name,
+                                                      CallId call_id) {
+  Shard* shard = implementation_->advance_time(now).context_.find_call_shard(call_name);
   const Register* entry = shard != nullptr ? shard->find_register(call_name) : nullptr;
-  std::map<MemberId, MemberTracks> tracks;
-  if (entry == nullptr || !entry->value || CallId{entry->value->call_id()} != call_id)
-    return tracks;
-  for (const ClientSession* client : implementation_->watches_.get_watchers(call_name)) {
-    const proto::MemberSecret* member = find_member(*entry->value, client->incarnation);
-    if (member == nullptr) continue;
-    MemberTracks& known = tracks[MemberId{member->member_id()}];
-    if (client->track_version > known.version) known = {client->track_version, client->tracks};
-  }
-  return tracks;
+  if (entry == nullptr || !entry->value || CallId{entry->value->call_id()} != call_id) return {};
+  return implementation_->watches_.poll_tracks(call_name, *entry->value);
 }
 
 RecoveredShards Replica::list_recovered_shards() const {

@@ -86,9 +86,12 @@ struct AdminResult {
   membership::RefusalReason reason{};
 };
 
-// The tracks that a member has reported to one replica. The highest version is the current one.
+// A replica asks a member for its tracks at most this often.
+inline constexpr Duration kTrackRequestInterval = 100ms;
+
+// A member's latest answer.
 struct MemberTracks {
-  uint32_t version = 0;
+  Duration age = Duration::max();
   std::vector<membership::TrackSummary> tracks;
 };
 
@@ -141,6 +144,8 @@ struct EventBatch {
   std::vector<CallEvent> events;
   // The registers that they come from, each with the version of its last one.
   std::vector<std::pair<std::string, uint64_t>> sources;
+  // The committed values of those registers.
+  std::vector<ValuePointer> values;
 };
 
 // Cumulative since the start of the process.
@@ -268,8 +273,10 @@ class Replica {
   // Returns the encoded roster if this node's latest commit of the call has `version`.
   std::optional<std::string> find_committed_roster(const std::string& call_name,
                                                    membership::RosterVersion version) const;
-  // Covers the members of the instance `call_id` that watch this replica.
-  std::map<MemberId, MemberTracks> list_tracks(const std::string& call_name, CallId call_id) const;
+  // Asks the members of the instance `call_id` that watch this replica for their tracks, and
+  // returns their earlier answers.
+  std::map<MemberId, MemberTracks> poll_tracks(TimePoint now, const std::string& call_name,
+                                               CallId call_id);
   RecoveredShards list_recovered_shards() const;
   // Returns those of `call_ids` that this node knows, also from local state.
   std::vector<CallInstance> find_instances(const std::vector<CallId>& call_ids) const;

@@ -202,6 +202,28 @@ void WatchService::handle_accept(const std::string& call_name) {
   }
 }
 
+std::map<MemberId, MemberTracks> WatchService::poll_tracks(const std::string& call_name,
+                                                           const proto::CallValue& value) {
+  std::map<MemberId, MemberTracks> answers;
+  for (ClientSession* client : get_watchers(call_name)) {
+    const proto::MemberSecret* member = find_member(value, client->incarnation);
+    if (member == nullptr) continue;
+    if (context_.now >= client->track_request_time + kTrackRequestInterval) {
+      client->track_request_time = context_.now;
+      membership::proto::Response request;
+      request.set_is_push(true);
+      request.set_is_unsolicited(true);
+      request.set_requests_tracks(true);
+      send_watch_response(*client, std::move(request));
+    }
+    if (!client->track_time) continue;
+    MemberTracks& answer = answers[MemberId{member->member_id()}];
+    if (const Duration age = context_.now - *client->track_time; age < answer.age)
+      answer = {age, client->tracks};
+  }
+  return answers;
+}
+
 void WatchService::announce_ticket_keys() {
   for (const auto& [id, client] : watchers_) {
     client->needs_ticket_keys = true;

@@ -31,6 +31,9 @@ class WatchService {
   void handle_delivery(const proto::Delivery& delivery);
   // The register has a new accepted value, whose commit may never arrive.
   void handle_accept(const std::string& call_name);
+  // See Replica::poll_tracks.
+  std::map<MemberId, MemberTracks> poll_tracks(const std::string& call_name,
+                                               const proto::CallValue& value);
   // Tells the watchers once, without waiting for their polls.
   void announce_ticket_keys();
   void handle_timeout();

@@ -10,6 +10,11 @@ static_assert(kMaxMetadataBytes + kMaxMessageBytes + 2 * kMaxFieldOverhead <=
               client::kMaxPeerDataBytes);
 static_assert(kMaxDetailsBytes + 2 * kMaxFieldOverhead <= client::kMaxPeerDataBytes);
 
+// No browser lists a hidden member, so none would confirm its texts.
+bool can_send_texts(const auth::Grants& grants) {
+  return grants.can_publish_data() && !grants.is_hidden;
+}
+
 }  // namespace
 
 void BrowserExchange::apply_state(const StateRequest& state) {
@@ -75,14 +80,14 @@ bool BrowserExchange::ignores_messages(uint32_t member_id, const Peer& peer) con
   if (!listed_members_ || core_.get_roster().version < browser_roster_version_) return false;
   const std::optional<auth::Grants> sender = core_.find_grants(core_.get_member_id().value_or(0));
   const std::optional<auth::Grants> receiver = core_.find_grants(member_id);
-  return (sender && !sender->can_publish) || (receiver && !receiver->can_subscribe);
+  return (sender && !can_send_texts(*sender)) || (receiver && !receiver->can_subscribe);
 }
 
 void BrowserExchange::forward_messages(uint32_t member_id, Peer& peer,
                                        std::vector<Delivery>& deliveries) const {
   const std::optional<auth::Grants> sender = core_.find_grants(member_id);
   const std::optional<auth::Grants> receiver = core_.find_grants(core_.get_member_id().value_or(0));
-  if (!peer.data || !sender || !sender->can_publish || !receiver || !receiver->can_subscribe ||
+  if (!peer.data || !sender || !can_send_texts(*sender) || !receiver || !receiver->can_subscribe ||
       peer.forwarded_sequence > peer.received_sequence) {
     return;
   }

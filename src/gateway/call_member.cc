@@ -1,5 +1,6 @@
 #include "gateway/call_member.h"
 
+#include "base/assert.h"
 #include "gateway/resumption_record.h"
 #include "gateway/timer_queue.h"
 
@@ -193,6 +194,8 @@ void CallMember::report_participants() {
     const proto::BrowserData* data = exchange_.find_data(id);
     ParticipantDescription& participant =
         participants.emplace_back(ParticipantDescription{id, member.identity});
+    participant.profile = member.profile;
+    participant.muted_sources = member.muted_sources;
     if (data != nullptr) participant.metadata = data->metadata();
     participant.details = exchange_.find_details(id);
     if (can_receive) participant.tracks = remote_tracks_.describe_sources(id);
@@ -200,9 +203,16 @@ void CallMember::report_participants() {
     if (!can_receive || !status || status->has_current_tracks) continue;
     participant.has_outdated_tracks = has_outdated_tracks_ = true;
   }
-  send_if_changed(
-      GrantsEvent{core_.get_roster().version, grants.can_publish, grants.can_subscribe});
-  send_if_changed(ParticipantsEvent{core_.get_roster().version, std::move(participants)});
+  send_if_changed(GrantsEvent{core_.get_roster().version, grants.can_publish, grants.can_subscribe,
+                              grants.can_publish_data()});
+  const auto own =
+      std::ranges::find(core_.get_roster().members, member_id_, &MemberInfo::member_id);
+  LISTCAST_ASSERT(own != core_.get_roster().members.end());
+  send_if_changed(ParticipantsEvent{
+      core_.get_roster().version, std::move(participants), own->profile,
+      membership::Member{.grants = own->grants, .muted_sources = own->muted_sources}
+          .get_blocked_sources(),
+      core_.get_roster().metadata});
 }
 
 uint32_t CallMember::get_highest_member_id() const {

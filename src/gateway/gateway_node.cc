@@ -8,6 +8,7 @@
 #include <numeric>
 
 #include "admin/admin_server.h"
+#include "backend/twirp_forwarding.h"
 #include "cluster/key_roles.h"
 #include "cluster/reload.h"
 #include "gateway/gateway_status.h"
@@ -112,6 +113,7 @@ class GatewayNode {
             .port = address.port,
             .tls = options_.tls,
             .run_handshake_step = std::bind_front(&MediaThreadPool::post_tls_step, &threads_),
+            .thread_count = backend::kMaxTwirpRequestCount,
             .max_websocket_count = 2 * max_connection_count_ + 16 +
                                    SdkService::get_max_websocket_count(options_.max_tunnel_count),
             .long_target_prefix = std::string(kLiveKitPathPrefix)};

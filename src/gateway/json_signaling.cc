@@ -5,6 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "auth/profile.h"
 #include "client/client_core.h"
 #include "gateway/json_requests.h"
 #include "gateway/placement.h"
@@ -58,12 +59,22 @@ json describe_list(const std::vector<Element>& elements) {
   return list;
 }
 
+// Omits what is empty, as most of it is in most calls.
+void add_room_state(const Profile& profile, SourceMask muted_sources, json& entry) {
+  if (profile != Profile{}) {
+    entry["profile"] = {
+        {"name", profile.name}, {"metadata", profile.metadata}, {"attributes", profile.attributes}};
+  }
+  if (muted_sources != 0) entry["muted_sources"] = auth::list_source_names(muted_sources);
+}
+
 json describe(const ParticipantDescription& participant) {
   json entry = {{"member_id", participant.member_id},
                 {"identity", participant.identity},
                 {"metadata", describe_optional(participant.metadata)},
                 {"tracks", describe_list(participant.tracks)}};
   if (participant.has_outdated_tracks) entry["has_outdated_tracks"] = true;
+  add_room_state(participant.profile, participant.muted_sources, entry);
   return entry;
 }
 
@@ -133,16 +144,21 @@ json describe(const StateAppliedEvent& event) {
 }
 
 json describe(const GrantsEvent& event) {
-  return {{"type", "grants"},
-          {"roster_version", event.roster_version},
-          {"publish", event.can_publish},
-          {"subscribe", event.can_subscribe}};
+  json message = {{"type", "grants"},
+                  {"roster_version", event.roster_version},
+                  {"publish", event.can_publish},
+                  {"subscribe", event.can_subscribe}};
+  if (event.can_publish_data != event.can_publish) message["publish_data"] = event.can_publish_data;
+  return message;
 }
 
 json describe(const ParticipantsEvent& event) {
-  return {{"type", "participants"},
-          {"roster_version", event.roster_version},
-          {"participants", describe_list(event.participants)}};
+  json message = {{"type", "participants"},
+                  {"roster_version", event.roster_version},
+                  {"participants", describe_list(event.participants)}};
+  add_room_state(event.own_profile, event.own_muted_sources, message);
+  if (!event.call_metadata.empty()) message["call_metadata"] = event.call_metadata;
+  return message;
 }
 
 json describe(const SpeakersEvent& event) {

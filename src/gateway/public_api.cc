@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "auth/token.h"
+#include "backend/twirp_forwarding.h"
 #include "gateway/placement.h"
 #include "io/clock.h"
 #include "web/files.h"
@@ -65,25 +66,34 @@ http::HttpResponse serve_file(const http::HttpRequest& request) {
 }  // namespace
 
 void add_public_routes(http::Server& server, const ConfigSource& get_config, bool issues_tokens) {
-  server.add_route({.pattern = "/v1/gateways"}, [=](const http::HttpRequest&) {
-    const std::shared_ptr<const GatewayConfig> config = get_config();
-    // Pages that load together get different gateways of a large cluster.
-    auto nodes = list_gateways(*config, std::to_string(SystemRandom()()));
-    std::ranges::sort(nodes, std::less());
-    nlohmann::json gateways = describe_gateways(nodes);
-    for (nlohmann::json& gateway : gateways) gateway.erase("machine");
-    http::HttpResponse response =
-        http::make_json_response({{"gateways", gateways}, {"issues_tokens", issues_tokens}});
-    // Rooms probe a gateway with this request.
-    response.allows_cross_origin_fetch = true;
-    return response;
-  });
+  server.add_route(
+      {.pattern = "/v1/gateways"},
+      [=](const http::HttpRequest&) {
+        const std::shared_ptr<const GatewayConfig> config = get_config();
+        // Pages that load together get different gateways of a large cluster.
+        auto nodes = list_gateways(*config, std::to_string(SystemRandom()()));
+        std::ranges::sort(nodes, std::less());
+        nlohmann::json gateways = describe_gateways(nodes);
+        for (nlohmann::json& gateway : gateways) gateway.erase("machine");
+        http::HttpResponse response =
+            http::make_json_response({{"gateways", gateways}, {"issues_tokens", issues_tokens}});
+        // Rooms probe a gateway with this request.
+        response.allows_cross_origin_fetch = true;
+        return response;
+      },
+      http::Execution::kEventLoop);
   if (issues_tokens) {
     server.add_route(
         {http::Method::kPost, "/v1/tokens", check_local_request},
         [=](const http::HttpRequest& request) { return issue_token(*get_config(), request); });
   }
-  server.add_route({.pattern = "(/|/(?!v1/).+)"}, serve_file);
+  server.add_route({http::Method::kPost, backend::kTwirpPattern}, [=](const auto& request) {
+    const std::shared_ptr<const GatewayConfig> config = get_config();
+    return backend::forward_twirp_request(config->topology->get_config(), config->node.site,
+                                          config->keys.gateway.front(),
+                                          backend::TwirpRequest::from_http(request));
+  });
+  server.add_route({.pattern = "(/|/(?!v1/).+)"}, serve_file, http::Execution::kEventLoop);
 }
 
 }  // namespace listcast::gateway

@@ -97,6 +97,7 @@ struct GrantsEvent {
   uint64_t roster_version = 0;
   bool can_publish = false;
   bool can_subscribe = false;
+  bool can_publish_data = false;
 
   bool operator==(const GrantsEvent&) const = default;
 };
@@ -123,14 +124,21 @@ struct ParticipantDescription {
   bool has_outdated_tracks = false;
   // The member's StateRequest::details, or empty. Absent until the member has answered.
   std::optional<std::string> details;
+  // See MemberInfo.
+  Profile profile;
+  SourceMask muted_sources = 0;
 
   bool operator==(const ParticipantDescription&) const = default;
 };
 
 struct ParticipantsEvent {
   uint64_t roster_version = 0;
-  // All other members.
+  // All other visible members.
   std::vector<ParticipantDescription> participants;
+  Profile own_profile;
+  // Those that the backend has muted, or that the browser's grants exclude.
+  SourceMask own_muted_sources = 0;
+  std::string call_metadata;
 
   bool operator==(const ParticipantsEvent&) const = default;
 };

@@ -47,8 +47,8 @@ RequestId DirectoryClient::update_profile(TimePoint now, const ProfileUpdate& up
   return session_->update_profile(now, update);
 }
 
-void DirectoryClient::set_tracks(TimePoint now, std::vector<TrackSummary> tracks) {
-  session_->set_tracks(now, std::move(tracks));
+void DirectoryClient::set_track_source(TrackSummarySource source) {
+  session_->track_source_ = std::move(source);
 }
 
 void DirectoryClient::set_locators(TimePoint now, const Locators& locators) {

@@ -58,7 +58,7 @@ struct MemberCredentials {
   Bytes signed_roster;
   auth::Ticket ticket;
   uint32_t ticket_key_id = 0;
-  // No request's sequence, and no version of the locators or tracks, has been higher.
+  // No request's sequence and no locator version has been higher.
   uint32_t highest_sequence = 0;
 };
 
@@ -68,6 +68,7 @@ struct HeardMember {
   TimePoint receive_time;
 };
 
+using TrackSummarySource = std::function<std::vector<TrackSummary>()>;
 using HeardMemberSource = std::function<std::vector<HeardMember>()>;
 
 // Beyond it, requests other than leaves and source filters are refused as overload.
@@ -107,8 +108,8 @@ class DirectoryClient {
   RequestId refresh_token(TimePoint now, const std::string& token);
   // Changes the member's own profile, which needs Grants::can_update_profile.
   RequestId update_profile(TimePoint now, const ProfileUpdate& update);
-  // Tells the watched replicas of a change, in polls. It causes no write.
-  void set_tracks(TimePoint now, std::vector<TrackSummary> tracks);
+  // `source` answers a replica that asks for the member's tracks, on behalf of the backend.
+  void set_track_source(TrackSummarySource source);
 
   // Updates the directory's copy later, coalesced and with jitter, so that a relay or site failure
   // causes no burst. Tell current members in-band. `locators.version` must increase.

@@ -26,8 +26,6 @@ constexpr Duration kMaxRenewalDelay = 2h;
 constexpr Duration kMaxRotationDelay = 60s;
 // Above the longest poll interval, and below kHeardDuration.
 constexpr Duration kUnreachableReportInterval = 25s;
-// Coalesces the changes of a member's tracks, which cost a poll of each watched replica.
-constexpr Duration kTrackReportDelay = 200ms;
 
 // See RequestTracker::release_held_requests.
 bool is_serialized(std::optional<Operation> operation) {
@@ -110,7 +108,7 @@ bool MembershipSession::resume(TimePoint now, const MemberCredentials& credentia
   member_id_ = credentials.member_id;
   ticket_ = credentials.ticket;
   ticket_key_id_ = credentials.ticket_key_id;
-  filter_sequence_ = token_sequence_ = profile_sequence_ = track_version_ = locators_.version =
+  filter_sequence_ = token_sequence_ = profile_sequence_ = locators_.version =
       credentials.highest_sequence;
   // The ticket's age is unknown.
   renewal_time_ = now + random_.draw_duration(kMinLocatorDelay, kMaxLocatorDelay);
@@ -202,13 +200,6 @@ RequestId MembershipSession::update_profile(TimePoint now, const ProfileUpdate& 
   request.set_sequence(++profile_sequence_);
   encode_profile_update(update, *request.mutable_profile());
   return add_member_request(now, std::move(request), Operation::kUpdateProfile);
-}
-
-void MembershipSession::set_tracks(TimePoint now, std::vector<TrackSummary> tracks) {
-  if (state_ != State::kMember || tracks == tracks_) return;
-  tracks_ = std::move(tracks);
-  ++track_version_;
-  track_report_time_ = std::min(track_report_time_, now + kTrackReportDelay);
 }
 
 RequestId MembershipSession::read_membership(TimePoint now) {
@@ -311,10 +302,6 @@ void MembershipSession::handle_timeout(TimePoint now) {
     renewal_time_ = kNever;
     replace_internal_request(now, renewal_request_id_, make_request(proto::Request::RENEW));
   }
-  if (track_report_time_ <= now) {
-    track_report_time_ = kNever;
-    connections_.poll_all(now);
-  }
   if (unreachable_report_time_ <= now) {
     unreachable_report_time_ = now + kUnreachableReportInterval;
     events_.emplace_back(DirectoryUnreachable{});
@@ -325,8 +312,7 @@ void MembershipSession::handle_timeout(TimePoint now) {
 
 TimePoint MembershipSession::get_next_deadline() const {
   return std::min({locator_refresh_time_, renewal_time_, unreachable_report_time_,
-                   track_report_time_, tracker_.get_next_deadline(),
-                   connections_.get_next_deadline()});
+                   tracker_.get_next_deadline(), connections_.get_next_deadline()});
 }
 
 RequestId MembershipSession::refuse_request(Operation operation, RefusalReason reason,
@@ -396,7 +382,7 @@ void MembershipSession::finish_membership(TimePoint now) {
   tracker_.remove_request(now, filter_request_id_);
   tracker_.remove_request(now, renewal_request_id_);
   tracker_.remove_request(now, grants_request_id_);
-  locator_refresh_time_ = renewal_time_ = unreachable_report_time_ = track_report_time_ = kNever;
+  locator_refresh_time_ = renewal_time_ = unreachable_report_time_ = kNever;
   if (requests_.empty()) connections_.close_connections(now);
 }
 
@@ -478,16 +464,8 @@ void MembershipSession::complete_request(TimePoint now, proto::Request& request,
     request.set_send_time_us(to_microseconds(now.time_since_epoch()));
   }
   if (needs_token && request.token().empty()) request.set_token(token_);
-  if (request.kind() == proto::Request::POLL) {
+  if (request.kind() == proto::Request::POLL)
     request.set_needs_majority_refusal(refusing_ranks_ != 0);
-    request.set_track_version(track_version_);
-    for (const TrackSummary& track : tracks_) {
-      proto::TrackSummary& entry = *request.add_tracks();
-      entry.set_label(track.label);
-      entry.set_is_video(track.is_video);
-      entry.set_is_muted(track.is_muted);
-    }
-  }
   if (heard_member_source_ &&
       (request.kind() == proto::Request::POLL || request.kind() == proto::Request::ACKNOWLEDGE)) {
     for (const HeardMember& member : heard_member_source_()) {
@@ -541,9 +519,12 @@ void MembershipSession::handle_response(TimePoint now, size_t rank,
     connections_.set_is_address_saved(now, true);
   }
   report_saved(now, response.request_id(), response.roster_version());
-  if (response.is_push()) {
-    connections_.send_request(now, rank, make_request(proto::Request::ACKNOWLEDGE));
-  }
+  if (!response.is_push()) return;
+  proto::Request acknowledgement = make_request(proto::Request::ACKNOWLEDGE);
+  acknowledgement.set_lists_tracks(response.requests_tracks());
+  if (response.requests_tracks() && track_source_)
+    encode_tracks(track_source_(), *acknowledgement.mutable_tracks());
+  connections_.send_request(now, rank, acknowledgement);
 }
 
 // A recovered replica checks the token only of an incarnation that it does not know, and one

@@ -22,7 +22,6 @@ class MembershipSession final : ReplicaConnections::Listener, RequestTracker::Li
   RequestId set_source_filter(TimePoint now, const SourceFilter& filter);
   RequestId refresh_token(TimePoint now, const std::string& token);
   RequestId update_profile(TimePoint now, const ProfileUpdate& update);
-  void set_tracks(TimePoint now, std::vector<TrackSummary> tracks);
   RequestId read_membership(TimePoint now);
   RequestId repeat_join(TimePoint now);
   void set_locators(TimePoint now, const Locators& locators);
@@ -126,9 +125,7 @@ class MembershipSession final : ReplicaConnections::Listener, RequestTracker::Li
   TimePoint renewal_time_ = kNever;
   Locators locators_;
   TimePoint locator_refresh_time_ = kNever;
-  std::vector<TrackSummary> tracks_;
-  uint32_t track_version_ = 0;
-  TimePoint track_report_time_ = kNever;
+  TrackSummarySource track_source_;
   HeardMemberSource heard_member_source_;
   TimePoint unreachable_report_time_ = kNever;
 };

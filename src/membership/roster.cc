@@ -21,11 +21,6 @@ bool SourceFilter::is_valid() const {
          std::ranges::all_of(identities, auth::is_valid_name);
 }
 
-SourceMask Member::get_blocked_sources() const {
-  if (!grants.can_publish || grants.is_hidden) return kAllSources;
-  return muted_sources | (kAllSources & ~grants.publish_sources);
-}
-
 bool is_subscribed(const Member& receiver, const Member& sender) {
   return receiver.id != sender.id && sender.grants.can_publish && !sender.grants.is_hidden &&
          receiver.grants.can_subscribe && receiver.filter.accepts_sender(sender.identity);

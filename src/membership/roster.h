@@ -70,8 +70,10 @@ struct Member {
   // A Unix time, or 0 if it is unknown.
   uint32_t join_time_s = 0;
 
-  // Returns the sources of this member that nobody may receive.
-  SourceMask get_blocked_sources() const;
+  // Returns the sources that nobody receives even if is_subscribed holds.
+  SourceMask get_blocked_sources() const {
+    return muted_sources | (kAllSources & ~grants.publish_sources);
+  }
 
   friend bool operator==(const Member&, const Member&) = default;
 };
@@ -146,7 +148,7 @@ struct Roster {
   friend bool operator==(const Roster&, const Roster&) = default;
 };
 
-// What the directory knows of a track, for the backend. It is not saved. The layers of a simulcast
+// What a member tells the backend of a track. It is not saved. The layers of a simulcast
 // group have one summary.
 struct TrackSummary {
   std::string label;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "listcast/types.h"
 #include "membership/messages.pb.h"
 
 namespace listcast::membership {
@@ -169,6 +170,26 @@ std::optional<ProfileUpdate> decode_profile_update(const proto::Profile& message
     update.attributes[attribute.key()] = attribute.value();
   if (!auth::is_valid_update(update)) return std::nullopt;
   return update;
+}
+
+void encode_tracks(const std::vector<TrackSummary>& tracks, TrackSummaries& messages) {
+  for (const TrackSummary& track : tracks) {
+    proto::TrackSummary& message = *messages.Add();
+    message.set_label(track.label);
+    message.set_is_video(track.is_video);
+    message.set_is_muted(track.is_muted);
+  }
+}
+
+std::vector<TrackSummary> decode_tracks(const TrackSummaries& messages) {
+  std::vector<TrackSummary> tracks;
+  for (const proto::TrackSummary& track : messages) {
+    if (tracks.size() < kMaxTracksPerMember && track.label().size() <= kMaxTrackLabelBytes &&
+        auth::is_valid_utf8(track.label())) {
+      tracks.push_back({track.label(), track.is_video(), track.is_muted()});
+    }
+  }
+  return tracks;
 }
 
 std::string encode_grants(const Grants& grants) {

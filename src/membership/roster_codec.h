@@ -1,6 +1,8 @@
 // Converts rosters and their parts to and from protobuf. Decoders validate untrusted input.
 #pragma once
 
+#include <google/protobuf/repeated_ptr_field.h>
+
 #include <optional>
 #include <string>
 
@@ -12,6 +14,7 @@ namespace proto {
 class Locators;
 class Profile;
 class SourceFilter;
+class TrackSummary;
 }  // namespace proto
 
 // Returns 4 or 16 address bytes, followed by the port.
@@ -28,6 +31,11 @@ std::optional<SourceFilter> decode_filter(const proto::SourceFilter& message);
 
 void encode_profile_update(const ProfileUpdate& update, proto::Profile& message);
 std::optional<ProfileUpdate> decode_profile_update(const proto::Profile& message);
+
+using TrackSummaries = google::protobuf::RepeatedPtrField<proto::TrackSummary>;
+void encode_tracks(const std::vector<TrackSummary>& tracks, TrackSummaries& messages);
+// Omits what no member can publish.
+std::vector<TrackSummary> decode_tracks(const TrackSummaries& messages);
 
 std::string encode_grants(const Grants& grants);
 std::optional<Grants> decode_grants(const std::string& bytes);

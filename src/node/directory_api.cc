@@ -1,15 +1,19 @@
 #include "node/directory_api.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <future>
 #include <nlohmann/json.hpp>
+#include <semaphore>
 
 #include "backend/bulk_read.pb.h"
 #include "backend/call_reader.h"
 #include "backend/json_format.h"
+#include "backend/twirp_forwarding.h"
+#include "backend/update_format.h"
 #include "cluster/key_roles.h"
 #include "io/clock.h"
 #include "membership/roster_codec.h"
@@ -32,7 +36,8 @@ constexpr uint64_t kMaxPageSize = 10'000;
 constexpr size_t kMaxInstanceIdCount = 256;
 constexpr int kMaxReadCount = 1024;
 // A request that changes a call occupies a thread for three round trips between sites.
-constexpr size_t kThreadCount = 32;
+// A Twirp request occupies one while it waits for another.
+constexpr size_t kThreadCount = 32 + backend::kMaxTwirpRequestCount;
 
 struct CounterField {
   const char* name;
@@ -343,23 +348,53 @@ HttpResponse list_call_instances(const DirectoryAccess& access, const HttpReques
   return admin::make_json_response({{"calls", calls}});
 }
 
+HttpResponse list_tracks(const DirectoryAccess& access, const HttpRequest& request) {
+  const std::string& call_name = request.get_parameter("call");
+  const CallId call_id{request.get_integer_parameter("call_id", UINT64_MAX)};
+  backend::CallTracks tracks;
+  visit_replica(access, [&](auto& replica) {
+    tracks = replica.poll_tracks(io::read_clock(), call_name, call_id);
+  });
+  backend::proto::CallTracks response;
+  for (const auto& [id, known] : tracks) {
+    backend::proto::CallTracks::Member& member = *response.add_members();
+    member.set_id(to_integer(id));
+    member.set_age_ms(known.age / 1ms);
+    membership::encode_tracks(known.tracks, *member.mutable_tracks());
+  }
+  return make_binary_response(response);
+}
+
+HttpResponse run_forwarded_request(const DirectoryAccess& access, const HttpRequest& request) {
+  static std::counting_semaphore<> permits{backend::kMaxTwirpRequestCount};
+  if (!permits.try_acquire()) throw HttpError(503, "too many Twirp requests are in progress");
+  const absl::Cleanup release_permit = [] { permits.release(); };
+  const auto [directory, keys] = access.get_credentials();
+  return backend::run_twirp_request(
+      directory, keys.token,
+      backend::open_forwarded_request(cluster::list_gateway_keys(keys), request));
+}
+
 HttpError make_not_found_error(const AdminRequest& request, const membership::Roster& roster) {
-  const bool has_ended = roster.members.empty() && roster.call_id != CallId{};
+  const bool has_ended = !roster.is_active() && roster.call_id != CallId{};
   std::string message =
       has_ended ? fmt::format("call '{}' has ended", request.call_name)
-      : roster.members.empty()
+      : !roster.is_active()
           ? fmt::format("no call is named '{}'", request.call_name)
           : fmt::format("call '{}' has no member '{}'", request.call_name, request.identity);
   // Only an invalid name has no version.
   if (request.action == AdminRequest::Action::kKick && roster.version != 0)
     message += fmt::format("; the earlier tokens of '{}' for it are revoked", request.identity);
-  return {404, message, has_ended ? "call_ended" : ""};
+  return {404, message, has_ended ? "call_ended" : "not_found"};
 }
 
-HttpResponse run_admin_request(const DirectoryAccess& access, const AdminRequest& request) {
+HttpResponse run_admin_request(const DirectoryAccess& access, const AdminRequest& request,
+                               const http::QueryParameters& query) {
   const AdminResult result = run_admin_requests(access, {request}).front();
   switch (result.status) {
     case AdminResult::Status::kSaved:
+      if (query.contains("format") && query.at("format") == "binary")
+        return {.body = encode_roster(result.roster), .content_type = "application/x-protobuf"};
       return admin::make_json_response(format_roster(result.roster));
     case AdminResult::Status::kNotFound:
       throw make_not_found_error(request, result.roster);
@@ -414,15 +449,25 @@ std::unique_ptr<admin::AdminServer> start_directory_api(const SocketAddress& add
   server->add_route(Method::kGet, "/v1/call-instances",
                     std::bind_front(list_call_instances, access));
   server->add_route(Method::kGet, "/v1/calls/(.+)", [access](const HttpRequest& request) {
-    return run_admin_request(access, {Action::kShow, request.path_parameters[0]});
+    return run_admin_request(access, {Action::kShow, request.path_parameters[0]}, request.query);
   });
   server->add_route(Method::kDelete, "/v1/calls/(.+)", [access](const HttpRequest& request) {
-    return run_admin_request(access, {Action::kEnd, request.path_parameters[0]});
+    return run_admin_request(access, {Action::kEnd, request.path_parameters[0]}, request.query);
   });
   server->add_route(Method::kPost, "/v1/kick", [access](const HttpRequest& request) {
     return run_admin_request(
-        access, {Action::kKick, request.get_parameter("call"), request.get_parameter("identity")});
+        access, {Action::kKick, request.get_parameter("call"), request.get_parameter("identity")},
+        request.query);
   });
+  for (const backend::UpdateRoute& route : backend::kUpdateRoutes) {
+    server->add_route(Method::kPost, route.path, [access, route](const HttpRequest& request) {
+      return run_admin_request(access, backend::parse_update_request(route.action, request),
+                               request.query);
+    });
+  }
+  server->add_route(Method::kGet, "/v1/call-tracks", std::bind_front(list_tracks, access));
+  server->add_gateway_route(Method::kPost, backend::kForwardedTwirpPath,
+                            std::bind_front(run_forwarded_request, access));
   server->set_privileged_tokens(cluster::list_peer_tokens(keys));
   server->set_gateway_tokens(cluster::list_gateway_keys(keys));
   add_disk_routes(*server, access);

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "admin/admin_server.h"
+#include "backend/call_request.h"
 #include "backend/webhook_sender.h"
 #include "directory/replica.h"
 
@@ -28,11 +29,17 @@ struct DirectoryNodeStatus {
   backend::WebhookStatus webhook;
 };
 
-// How the HTTP threads reach the running node. The first two functions are thread-safe.
+struct DirectoryCredentials {
+  backend::DirectoryAdmin directory;
+  cluster::ClusterKeys keys;
+};
+
+// How the HTTP threads reach the running node. All functions but the last are thread-safe.
 struct DirectoryAccess {
   std::function<DirectoryNodeStatus()> get_status;
   // Calls the visitor on the replica's thread and waits. Returns false if there is no replica.
   std::function<bool(const std::function<void(directory::Replica&)>&)> visit_replica;
+  std::function<DirectoryCredentials()> get_credentials;
   // Adds further routes before the server starts.
   std::function<void(admin::AdminServer&)> add_routes;
 };

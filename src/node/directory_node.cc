@@ -98,7 +98,7 @@ class DirectoryNode {
     add_relays(*config_.cluster);
     const backend::BackendConfig backend = load_backend_config();
     config_.has_webhook = backend.webhook.has_value();
-    webhook_ = create_webhook_sender(backend);
+    webhook_ = create_webhook_sender(backend, config_);
     try {
       start_replica(*open_database());
     } catch (const directory::DiskError& error) {
@@ -153,6 +153,7 @@ class DirectoryNode {
           report_overflow(now);
           const directory::ReplicaStatus status = replica_->get_status();
           log_availability(now, status);
+          is_admin_token_disputed_ = status.is_admin_token_disputed;
           if (backend_server_) backend_server_->set_replica_status(status);
         }
         handle_restart_request();
@@ -174,8 +175,9 @@ class DirectoryNode {
   }
 
   std::unique_ptr<backend::WebhookSender> create_webhook_sender(
-      const backend::BackendConfig& backend) {
-    return backend.webhook ? std::make_unique<backend::WebhookSender>(*backend.webhook, loop_)
+      const backend::BackendConfig& backend, const directory::ReplicaOptions& config) {
+    return backend.webhook ? std::make_unique<backend::WebhookSender>(
+                                 *backend.webhook, config.keys.token.front(), loop_)
                            : nullptr;
   }
 
@@ -344,7 +346,7 @@ class DirectoryNode {
       const bool needs_restart = replica_ && replica_->needs_restart(config);
       const backend::BackendConfig backend = load_backend_config();
       config.has_webhook = backend.webhook.has_value();
-      std::unique_ptr<backend::WebhookSender> webhook = create_webhook_sender(backend);
+      std::unique_ptr<backend::WebhookSender> webhook = create_webhook_sender(backend, config);
       add_relays(*config.cluster);
       apply_api_config(backend, config);
       if (webhook_ && replica_) webhook_->cancel_requests(io::read_clock(), *replica_);
@@ -376,6 +378,10 @@ class DirectoryNode {
     status_.directory_fingerprint = cluster::compute_directory_fingerprint(*config_.cluster);
     status_.keys_fingerprint =
         cluster::compute_fingerprint(config_.keys, cluster::KeyRole::kDirectory);
+  }
+
+  DirectoryCredentials get_credentials() const {
+    return {backend::DirectoryAdmin::from_node(config_, is_admin_token_disputed_), config_.keys};
   }
 
   DirectoryNodeStatus get_status() const {
@@ -422,6 +428,7 @@ class DirectoryNode {
   DirectoryNodeStatus status_;
   uint64_t storage_generation_ = 0;
   bool is_running_ = true;
+  bool is_admin_token_disputed_ = false;
   bool has_unread_datagrams_ = false;
   TimePoint retry_time_;
   TimePoint status_time_;
@@ -439,6 +446,7 @@ class DirectoryNode {
           return replica_ != nullptr;
         });
       },
+      [this] { return loop_.call([this] { return get_credentials(); }); },
       [this](admin::AdminServer& server) { config_service_.add_routes(server); }};
   ReplicaBlobs blobs_{access_};
   fleet::ConfigService config_service_{blobs_};

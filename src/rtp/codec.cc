@@ -44,6 +44,12 @@ size_t get_vp8_descriptor_size(ByteView payload) {
   return reader.is_valid() ? payload.size() - reader.get_remaining_size() : 0;
 }
 
+ByteView skip_vp8_descriptor(ByteView payload) {
+  ByteReader reader(payload);
+  read_vp8_descriptor(reader);
+  return reader.is_valid() ? reader.read_remainder() : ByteView();
+}
+
 FrameType classify_vp8_payload(ByteView payload) {
   ByteReader reader(payload);
   const uint8_t descriptor = read_vp8_descriptor(reader);

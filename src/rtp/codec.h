@@ -17,6 +17,8 @@ enum class FrameType : uint8_t { kUndetermined, kKeyframe, kDeltaFrame };
 FrameType classify_vp8_payload(ByteView payload);
 // Returns 0 for a malformed payload.
 size_t get_vp8_descriptor_size(ByteView payload);
+// Returns what follows the payload descriptor, which is empty for a malformed one.
+ByteView skip_vp8_descriptor(ByteView payload);
 // Returns 0 unless `payload` starts a keyframe.
 uint64_t read_vp8_pixel_count(ByteView payload);
 // RFC 6184, packetization modes 0 and 1.

@@ -32,7 +32,8 @@ static_assert(LISTCAST_MAX_DATA_BYTES == kMaxDataBytes);
 static_assert(LISTCAST_UNLIMITED_BIT_RATE == kUnlimitedBitRate);
 static_assert(LISTCAST_QUEUE_FULL == to_integer(ErrorCode::kQueueFull));
 static_assert(LISTCAST_THREADING_APPLICATION_LOOP == to_integer(Threading::kApplicationLoop));
-static_assert(LISTCAST_REQUEST_REFRESH_TOKEN == to_integer(RequestKind::kRefreshToken));
+static_assert(LISTCAST_REQUEST_UPDATE_PROFILE == to_integer(RequestKind::kUpdateProfile));
+static_assert(LISTCAST_SOURCE_SCREEN_AUDIO == to_mask(TrackSource::kScreenAudio));
 static_assert(LISTCAST_DIAGNOSTIC_NODE_LIST == to_integer(DiagnosticKind::kNodeList));
 static_assert(LISTCAST_OUTCOME_UNKNOWN == to_integer(RequestOutcome::kUnknown));
 static_assert(LISTCAST_FILTER_INCLUDE == to_integer(SourceFilter::Mode::kInclude));
@@ -296,6 +297,22 @@ ListcastStatus listcast_request_token_refresh(ListcastClient* client, const char
   return convert_exceptions([&] {
     write_optional_output(
         request_id, get_client(client).request_token_refresh(require_pointer(token, "token")));
+  });
+}
+
+ListcastStatus listcast_update_profile(ListcastClient* client, const char* name,
+                                       const char* metadata, const ListcastAttribute* attributes,
+                                       size_t attribute_count, uint64_t* request_id) {
+  return convert_exceptions([&] {
+    ProfileUpdate update;
+    if (name) update.name = name;
+    if (metadata) update.metadata = metadata;
+    for (size_t index = 0; index < attribute_count; ++index) {
+      const ListcastAttribute& attribute = require_pointer(attributes, "attributes")[index];
+      update.attributes[require_pointer(attribute.key, "an attribute's key")] =
+          require_pointer(attribute.value, "an attribute's value");
+    }
+    write_optional_output(request_id, get_client(client).update_profile(update));
   });
 }
 

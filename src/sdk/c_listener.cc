@@ -29,14 +29,31 @@ void invoke_roster_callback(ListcastRosterCallback callback, void* user_data,
                             const RosterInfo& roster) {
   std::vector<ListcastMember> members;
   members.reserve(roster.members.size());
+  std::vector<std::vector<ListcastAttribute>> attribute_lists(roster.members.size());
   for (const MemberInfo& member : roster.members) {
-    members.push_back({.identity = member.identity.c_str(), .member_id = member.member_id});
+    std::vector<ListcastAttribute>& attributes = attribute_lists[members.size()];
+    for (const auto& [key, value] : member.profile.attributes)
+      attributes.push_back({key.c_str(), value.c_str()});
+    members.push_back({.identity = member.identity.c_str(),
+                       .member_id = member.member_id,
+                       .name = member.profile.name.c_str(),
+                       .metadata = member.profile.metadata.c_str(),
+                       .attributes = attributes.data(),
+                       .attribute_count = attributes.size(),
+                       .publish_sources = member.grants.publish_sources,
+                       .muted_sources = member.muted_sources,
+                       .can_publish = member.grants.can_publish,
+                       .can_subscribe = member.grants.can_subscribe,
+                       .can_publish_data = member.grants.can_publish_data(),
+                       .can_update_profile = member.grants.can_update_profile,
+                       .is_hidden = member.grants.is_hidden});
   }
   const auto addresses = list_addresses(members);
   const ListcastRoster converted{.call_id = roster.call_id,
                                  .version = roster.version,
                                  .members = addresses.data(),
-                                 .member_count = addresses.size()};
+                                 .member_count = addresses.size(),
+                                 .metadata = roster.metadata.c_str()};
   callback(user_data, &converted);
 }
 

@@ -89,6 +89,11 @@ RequestId Client::request_token_refresh(std::string_view token) {
                        &ClientCore::request_token_refresh, std::string(token));
 }
 
+RequestId Client::update_profile(const ProfileUpdate& update) {
+  return start_request(*driver_, *hosted_, RequestKind::kUpdateProfile, &ClientCore::update_profile,
+                       update);
+}
+
 PublishResult Client::publish_track(const TrackConfig& config) {
   return call_core(*driver_, *hosted_, &ClientCore::publish_track, config);
 }

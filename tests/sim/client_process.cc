@@ -192,7 +192,18 @@ void ClientProcess::on_request_completed(const RequestResult& result) {
   }
 }
 
-void ClientProcess::on_roster_changed(const RosterInfo& roster) {
+void ClientProcess::on_roster_changed(const RosterInfo& visible_roster) {
+  // The checkers need the hidden members too.
+  RosterInfo roster = visible_roster;
+  if (std::ranges::any_of(plan_.clients, &ClientPlan::is_hidden)) {
+    const membership::Roster* full_roster = core_->find_directory_roster();
+    if (full_roster == nullptr) return;
+    roster = {to_integer(full_roster->call_id), full_roster->version};
+    for (const membership::Member& member : full_roster->members) {
+      roster.members.push_back(
+          {to_integer(member.id), member.identity, {.identities = member.filter.identities}});
+    }
+  }
   history::Roster event{get_time_ns(), incarnation_, roster.call_id, roster.version};
   std::string text;
   for (const MemberInfo& member : roster.members) {

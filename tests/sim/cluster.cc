@@ -92,11 +92,12 @@ Cluster::Cluster(World& shared_world, const Plan& plan, DiskDefect defect)
                       client.call, site, client.home_link_class,
                       client.sends_audio ? ", audio" : "", client.sends_video ? ", video" : "",
                       client.knows_site ? "" : ", not told its site");
-    const auto create_token = [this, participant, call = client.call,
+    const auto create_token = [this, participant, call = client.call, is_hidden = client.is_hidden,
                                key = generated.keys.token.front()] {
       // A kick revokes by the directory's clock, which the faults step ahead by hours.
       return auth::create_token(key, {.call = format_call_name(call),
                                       .identity = lab::format_identity(participant),
+                                      .grants = {.is_hidden = is_hidden},
                                       .expiry = kWallClockOrigin + world.get_time() + 48h,
                                       .issue_time = kWallClockOrigin + world.get_time() + 24h});
     };

@@ -36,6 +36,8 @@ struct ClientPlan {
   bool sends_video = false;
   bool knows_site = true;
   bool follows_target_bit_rate = true;
+  // Nobody receives such a client, so it should send nothing.
+  bool is_hidden = false;
 };
 
 struct Plan {

@@ -5,8 +5,8 @@ import type { CaptureFunction } from "./device_capture.js";
 import { LocalTrackPublication } from "./local_track.js";
 import type { LocalTrackHost, PublishOptions } from "./local_track.js";
 import { supportsVideoCodec } from "./media_connection.js";
-import { checkText, LIMITS, ListcastError } from "./protocol.js";
-import type { Grants, QualityReport } from "./protocol.js";
+import { checkText, EMPTY_PROFILE, LIMITS, ListcastError } from "./protocol.js";
+import type { Grants, MutedSource, QualityReport } from "./protocol.js";
 
 /** @internal */
 export interface LocalParticipantHost extends LocalTrackHost {
@@ -36,7 +36,10 @@ export class LocalParticipant {
   identity = "";
   memberId = 0;
   quality?: QualityReport;
-  /** What the token allows. */
+  profile = EMPTY_PROFILE;
+  /** Nobody receives these, because the backend has muted them or the grants exclude them. */
+  mutedSources: MutedSource[] = [];
+  /** What the token or the backend allows. */
   grants: Grants = { publish: true, subscribe: true };
   /** By source. Publications outlast reconnections. */
   readonly trackPublications = new Map<string, LocalTrackPublication>();
@@ -167,7 +170,8 @@ export class LocalParticipant {
    * resolves when each of them has confirmed it or cannot.
    */
   sendText(text: string): Promise<TextReceipt> {
-    this.checkPublishGrant();
+    if (!(this.grants.publish_data ?? this.grants.publish))
+      throw new ListcastError("permission_denied", "the token forbids sending texts");
     return this.host.sendText(checkText("text", text, LIMITS.messageBytes));
   }
 

@@ -23,7 +23,23 @@ export interface TrackDescription {
   muted: boolean;
 }
 
-export interface ParticipantDescription {
+/** From the token or the backend, so unlike a participant's `metadata` it can be trusted. */
+export interface Profile {
+  name: string;
+  metadata: string;
+  attributes: Record<string, string>;
+}
+
+/** What the backend mutes. A label that starts with `screen` makes a track one of the last two. */
+export type MutedSource = "microphone" | "camera" | "screen" | "screen_audio";
+
+/** The gateway omits what is empty. */
+export interface RoomState {
+  profile?: Profile;
+  muted_sources?: MutedSource[];
+}
+
+export interface ParticipantDescription extends RoomState {
   member_id: number;
   identity: string;
   /** Null until it has arrived, and for an SDK member. */
@@ -46,6 +62,8 @@ export interface QualityReport {
 export interface Grants {
   publish: boolean;
   subscribe: boolean;
+  /** Whether `sendText` is allowed. Absent if it equals `publish`. */
+  publish_data?: boolean;
 }
 
 export interface IncomingMessage {
@@ -122,7 +140,12 @@ export type GatewayMessage =
   | { type: "answer"; sdp: string }
   | { type: "state_applied"; version: number }
   | ({ type: "grants"; roster_version: number } & Grants)
-  | { type: "participants"; roster_version: number; participants: ParticipantDescription[] }
+  | ({
+      type: "participants";
+      roster_version: number;
+      participants: ParticipantDescription[];
+      call_metadata?: string;
+    } & RoomState)
   | { type: "layer_demand"; publications: { mid: string; needed_layers: boolean[] }[] }
   | { type: "speakers"; member_ids: number[] }
   | { type: "rotation"; member_id: number; track_id: number; degrees: number }
@@ -162,6 +185,12 @@ export type BrowserMessage =
   | ({ type: "state"; version: number; messages: OutgoingMessage[] } & DesiredState)
   | { type: "data"; messages: OutgoingData[]; confirmations: { member_id: number; id: number }[] }
   | { type: "answer_applied" | "heartbeat" | "join_confirmation" };
+
+export const EMPTY_PROFILE: Profile = Object.freeze({
+  attributes: Object.freeze({}),
+  metadata: "",
+  name: "",
+});
 
 /** The gateway's limits. */
 export const LIMITS = {

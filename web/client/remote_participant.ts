@@ -1,5 +1,11 @@
-import { checkText, LIMITS } from "./protocol.js";
-import type { DesiredState, QualityReport, TrackDescription, TrackKind } from "./protocol.js";
+import { checkText, EMPTY_PROFILE, LIMITS } from "./protocol.js";
+import type {
+  DesiredState,
+  MutedSource,
+  QualityReport,
+  TrackDescription,
+  TrackKind,
+} from "./protocol.js";
 import { RotatedVideo } from "./rotated_video.js";
 import { VideoDemandObserver } from "./video_demand.js";
 import type { VideoDemand } from "./video_demand.js";
@@ -149,6 +155,9 @@ export class RemoteParticipant {
   quality?: QualityReport;
   /** As the participant has set it. Nobody has verified it. */
   metadata = "";
+  profile = EMPTY_PROFILE;
+  /** By the backend. */
+  mutedSources: MutedSource[] = [];
   private videoPreference?: VideoPreference;
 
   /** @internal */

@@ -10,14 +10,17 @@ import { LocalParticipant } from "./local_participant.js";
 import type { LocalTrackPublication } from "./local_track.js";
 import { MAX_RECEIVERS_PER_KIND } from "./media_connection.js";
 import type { MediaOptions } from "./media_connection.js";
-import { checkText, LIMITS, ListcastError } from "./protocol.js";
+import { checkText, EMPTY_PROFILE, LIMITS, ListcastError } from "./protocol.js";
 import type {
   DesiredState,
   GatewayMessage,
   Grants,
+  MutedSource,
   ParticipantDescription,
+  Profile,
   QualityReport,
   Receipt,
+  RoomState,
   TrackDescription,
 } from "./protocol.js";
 import { RemoteParticipant, RemoteTrack } from "./remote_participant.js";
@@ -45,6 +48,9 @@ export interface RoomEvents {
   localTrackUnpublished: [publication: LocalTrackPublication];
   localTrackReplaced: [publication: LocalTrackPublication];
   participantMetadataChanged: [metadata: string, participant: RemoteParticipant];
+  profileChanged: [profile: Profile, participant: Participant];
+  mutedSourcesChanged: [sources: MutedSource[], participant: Participant];
+  roomMetadataChanged: [metadata: string];
   grantsChanged: [grants: Grants];
   audioPlaybackChanged: [canPlayAudio: boolean];
   activeSpeakersChanged: [speakers: Participant[]];
@@ -81,6 +87,8 @@ function selectTracks(participants: RemoteParticipant[]): RemoteTrack[] {
 /** One participant's view of one call. */
 export class Room extends Emitter<RoomEvents> {
   name = "";
+  /** As the backend has set it. */
+  metadata = "";
   state: ConnectionState = "disconnected";
   /** The name of the gateway that carries the media. */
   gateway = "";
@@ -274,6 +282,8 @@ export class Room extends Emitter<RoomEvents> {
     this.tokenRefreshes = new TokenRefreshes();
     this.localParticipant.quality = undefined;
     this.updateGrants({ publish: true, subscribe: true });
+    this.updateRoomState(this.localParticipant, {});
+    this.metadata = "";
     this.completeJoin?.(reason);
     this.emit("disconnected", reason);
   }
@@ -318,13 +328,22 @@ export class Room extends Emitter<RoomEvents> {
       // A resumed gateway starts from the roster in its record.
       case "grants":
         if (message.roster_version < this.rosterVersion) return;
-        return this.updateGrants({ publish: message.publish, subscribe: message.subscribe });
+        return this.updateGrants({
+          publish: message.publish,
+          subscribe: message.subscribe,
+          ...("publish_data" in message && { publish_data: message.publish_data }),
+        });
       case "participants":
         if (message.roster_version < this.rosterVersion) return;
         this.rosterVersion = message.roster_version;
         if (this.state === "connecting") {
           this.state = "connected";
           this.emit("connected");
+        }
+        this.updateRoomState(this.localParticipant, message);
+        if (this.metadata !== (message.call_metadata ?? "")) {
+          this.metadata = message.call_metadata ?? "";
+          this.emit("roomMetadataChanged", this.metadata);
         }
         this.updateParticipants(message.participants);
         return this.completeJoin?.();
@@ -378,6 +397,18 @@ export class Room extends Emitter<RoomEvents> {
     this.emit("grantsChanged", grants);
   }
 
+  private updateRoomState(participant: Participant, state: RoomState): void {
+    const { profile = EMPTY_PROFILE, muted_sources: mutedSources = [] } = state;
+    if (JSON.stringify(profile) !== JSON.stringify(participant.profile)) {
+      participant.profile = profile;
+      this.emit("profileChanged", profile, participant);
+    }
+    if (mutedSources.join() !== participant.mutedSources.join()) {
+      participant.mutedSources = mutedSources;
+      this.emit("mutedSourcesChanged", mutedSources, participant);
+    }
+  }
+
   private adoptReceivers(connection?: GatewayConnection): void {
     const selectedTracks = selectTracks([...this.remoteParticipants.values()]);
     for (const track of this.listTracks()) {
@@ -407,7 +438,8 @@ export class Room extends Emitter<RoomEvents> {
       this.chat.applyReceipt({ member_id: participant.memberId, sequence: null });
       this.emit("participantDisconnected", participant);
     }
-    for (const { member_id, identity, metadata, tracks, has_outdated_tracks } of descriptions) {
+    for (const description of descriptions) {
+      const { member_id, identity, metadata, tracks, has_outdated_tracks } = description;
       let participant = this.remoteParticipants.get(identity);
       const keepsTracks = participant && has_outdated_tracks;
       if (!participant) {
@@ -419,6 +451,7 @@ export class Room extends Emitter<RoomEvents> {
             this.emit("subscriptionChanged", sender);
           },
         });
+        participant.profile = description.profile ?? EMPTY_PROFILE;
         this.remoteParticipants.set(identity, participant);
         this.emit("participantConnected", participant);
       }
@@ -426,6 +459,7 @@ export class Room extends Emitter<RoomEvents> {
         participant.metadata = metadata;
         this.emit("participantMetadataChanged", metadata, participant);
       }
+      this.updateRoomState(participant, description);
       if (!keepsTracks) this.updateTracks(participant, tracks);
     }
     this.session?.synchronize();

@@ -72,7 +72,7 @@ export function bindChat(room: Room): void {
       followsEnd = true;
       getElement("show-chat").classList.remove("unread");
     })
-    .on("grantsChanged", ({ publish }) => (input.disabled = !publish));
+    .on("grantsChanged", ({ publish, publish_data }) => (input.disabled = !(publish_data ?? publish)));
   getElement("chat-form").onsubmit = (event) => {
     event.preventDefault();
     showNotice("chat", "");

@@ -175,6 +175,11 @@ room
     for (const source of SOURCES) getElement<HTMLButtonElement>(source).disabled = !publish;
     showNotice("grants", describeGrants(publish, subscribe));
   })
+  .on("mutedSourcesChanged", (sources, participant) => {
+    if (participant !== local) return;
+    const names = sources.map((source) => source.replace("_", " ")).join(", ");
+    showNotice("mute", names && `The call's host has muted your ${names}.`);
+  })
   .on("audioPlaybackChanged", (canPlayAudio) => {
     const button = createElement("button", "Play sound");
     button.onclick = () => room.startAudio();

@@ -3,7 +3,7 @@ import { ListcastError } from "../client/index.js";
 import { createElement, getElement } from "./elements.js";
 
 export type Topic =
-  "connection" | "call" | "grants" | "chat" | "audio" | "camera" | "microphone" | "screen";
+  "connection" | "call" | "grants" | "mute" | "chat" | "audio" | "camera" | "microphone" | "screen";
 
 const BUSY_TEXT = "The service cannot admit anybody at the moment. Try again shortly.";
 const CALL_ERRORS: Partial<Record<string, string>> = {

@@ -11,6 +11,7 @@
 #include "client/common/local_member.h"
 #include "client/common/overlay_check.h"
 #include "client/common/timing_profile.h"
+#include "client/common/track_restrictions.h"
 #include "link/session.h"
 #include "listcast/types.h"
 #include "membership/roster.h"
@@ -66,6 +67,7 @@ struct Peer {
   TimePoint introduction_time;
   // Whether this client's source filter admits its media.
   bool is_accepted = false;
+  TrackRestrictions restrictions;
   // Per track, the first sequence number that the application has not heard of.
   std::array<uint64_t, kMaxTracksPerMember> unreported_sequences{};
   // Per track, see proto::Track.first_sequence.

@@ -29,12 +29,14 @@ PublishResult TrackCatalog::publish_track(TrackConfig config) {
   });
   if (entry->is_published) return {ErrorCode::kTooManyTracks};
   *entry = {.is_published = true, .generation = get_next_generation(), .config = std::move(config)};
+  set_blocked_sources(blocked_sources_);
   return {ErrorCode::kOk, static_cast<uint8_t>(entry - entries_.begin())};
 }
 
 ErrorCode TrackCatalog::set_muted(uint8_t track_id, bool is_muted) {
   if (find_track(track_id) == nullptr) return ErrorCode::kUnknownTrack;
-  entries_[track_id].is_muted = is_muted;
+  entries_[track_id].is_muted_by_application = is_muted;
+  set_blocked_sources(blocked_sources_);
   return ErrorCode::kOk;
 }
 
@@ -43,6 +45,32 @@ ErrorCode TrackCatalog::unpublish_track(uint8_t track_id) {
   entries_[track_id].is_published = false;
   entries_[track_id].generation = get_next_generation();
   return ErrorCode::kOk;
+}
+
+void TrackCatalog::set_blocked_sources(SourceMask sources) {
+  blocked_sources_ = sources;
+  for (Entry& entry : entries_) {
+    entry.is_muted =
+        entry.is_muted_by_application ||
+        (sources & to_mask(classify_source(entry.config.kind, entry.config.label))) != 0;
+  }
+}
+
+std::vector<membership::TrackSummary> TrackCatalog::summarize_tracks() const {
+  std::vector<membership::TrackSummary> tracks;
+  for (const Entry& entry : entries_) {
+    if (!entry.is_published) continue;
+    const bool is_video = entry.config.kind == TrackKind::kVideo;
+    const auto known = std::ranges::find_if(tracks, [&](const membership::TrackSummary& track) {
+      return track.label == entry.config.label && track.is_video == is_video;
+    });
+    if (known == tracks.end()) {
+      tracks.push_back({entry.config.label, is_video, entry.is_muted_by_application});
+    } else {
+      known->is_muted &= entry.is_muted_by_application;
+    }
+  }
+  return tracks;
 }
 
 uint32_t TrackCatalog::get_next_generation() const {

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "listcast/types.h"
+#include "membership/roster.h"
 
 namespace listcast::client {
 
@@ -15,11 +16,16 @@ class TrackCatalog {
     // Orders the latest publication or release of each id.
     uint32_t generation = 0;
     TrackConfig config;
+    // `is_muted` is also set while the roster blocks the track's source.
+    bool is_muted_by_application = is_muted;
   };
 
   PublishResult publish_track(TrackConfig config);
   ErrorCode set_muted(uint8_t track_id, bool is_muted);
   ErrorCode unpublish_track(uint8_t track_id);
+  void set_blocked_sources(SourceMask sources);
+  // For the directory.
+  std::vector<membership::TrackSummary> summarize_tracks() const;
 
   // Returns null unless the track is published.
   const Entry* find_track(uint8_t track_id) const {
@@ -36,6 +42,7 @@ class TrackCatalog {
   uint32_t get_next_generation() const;
 
   std::vector<Entry> entries_;  // Indexed by track id
+  SourceMask blocked_sources_ = 0;
 };
 
 }  // namespace listcast::client

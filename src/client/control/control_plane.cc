@@ -239,11 +239,22 @@ void ControlPlane::apply_state(TimePoint now, Peer& peer, proto::PeerState state
     peer.channel.restart_retransmission(now);
     peer_data_.restart_retransmission(now, peer.member.id);
   }
+  set_remote_state(peer, std::move(state));
+}
+
+void ControlPlane::set_remote_state(Peer& peer, proto::PeerState state) {
+  peer.restrictions.restrict_tracks(*state.mutable_tracks());
   compare_tracks(peer, state);
   for (const proto::Track& track : state.tracks())
     peer.first_sequences[track.id()] = track.first_sequence();
   peer.remote_state = std::move(state);
   data_.handle_peer_state();
+}
+
+void ControlPlane::apply_restrictions(Peer& peer) {
+  proto::PeerState state = peer.remote_state;
+  *state.mutable_tracks() = peer.restrictions.get_announced_tracks();
+  set_remote_state(peer, std::move(state));
 }
 
 // The previous core may have confirmed the roster that lists `member`. That member sends it again

@@ -45,6 +45,8 @@ class ControlPlane {
   // Call it for each new roster, before any departure.
   void handle_roster() { removed_members_.handle_roster(directory_.get_roster()); }
   // Reports the end of the peer's tracks, and tells the peer of its removal.
+  // Call it when `peer.restrictions` has a new roster entry.
+  void apply_restrictions(Peer& peer);
   void handle_departure(TimePoint now, Peer& peer);
   // A direct session with `member`, which may have been removed, is newly established.
   void handle_direct_session(TimePoint now, MemberId member);
@@ -66,6 +68,7 @@ class ControlPlane {
  private:
   void apply_state(TimePoint now, Peer& peer, proto::PeerState state);
   void answer_unlisted_member(TimePoint now, const membership::Member& member);
+  void set_remote_state(Peer& peer, proto::PeerState state);
   void compare_tracks(const Peer& peer, const proto::PeerState& state);
 
   PeerTable& peers_;

@@ -78,6 +78,39 @@ TEST(ScriptedTest, LargestPayloadReachesElevenReceiversAtMtu1280) {
   }
 }
 
+void add_hidden_members(Plan& plan) {
+  plan.clients.resize(kMaxCallSize, {.sends_audio = false});
+  for (size_t index = 0; index < kMaxCallSize; ++index) {
+    plan.clients[index].site = index % plan.scenario.sites.size();
+    plan.clients[index].is_hidden = index >= kMaxVisibleMemberCount;
+  }
+}
+
+TEST(ScriptedTest, LargestPayloadReachesFifteenReceiversAtMtu1280) {
+  const auto edit_plan = [](Plan& plan) {
+    plan.uses_ipv6 = true;
+    plan.mtu_bytes = 1280;
+    add_hidden_members(plan);
+    plan.clients[1].sends_video = true;
+    plan.set_fault_end(0s);
+  };
+  run_script(Profile::kDirectoryFaults, 1, edit_plan, [](Cluster&, Faults&) {});
+}
+
+TEST(ScriptedTest, FullCallWithHiddenMembersKeepsThePromisesUnderRandomFaults) {
+  const char* seed_count = std::getenv("LISTCAST_SEED_COUNT");
+  for (uint64_t seed = 1; seed <= (seed_count != nullptr ? std::stoul(seed_count) : 3); ++seed) {
+    const auto edit_plan = [](Plan& plan) {
+      plan.call_count = 1;
+      plan.clients.assign(3, {});
+      add_hidden_members(plan);
+    };
+    EXPECT_THAT(run_simulation({.seed = seed, .edit_plan = edit_plan}).failures,
+                ::testing::IsEmpty())
+        << "seed " << seed;
+  }
+}
+
 TEST(ScriptedTest, DeliveryResumesAfterNatRebindingAlsoForReceiveOnlyClient) {
   const auto edit_plan = [](Plan& plan) { plan.clients[0].sends_audio = false; };
   run_script(Profile::kRelayFaults, 5, edit_plan, [](Cluster& cluster, Faults&) {

@@ -37,6 +37,44 @@ std::string get_error(std::string_view token) {
   return result.error;
 }
 
+TEST(TokenTest, LiveKitTokenHasItsGrantsProfileAndIssueTime) {
+  const TokenClaims claims = verify_token({kKey}, sign_json(R"({"iss":"1","sub":"ann","name":"Ann",
+      "nbf":1799999990,"exp":1800000600,"metadata":"m","attributes":{"a":"1"},"video":{"room":"r",
+      "roomJoin":true,"hidden":true,"canPublishData":false,"canPublishSources":["screen_share"]}})"),
+                                          kNow, 1h)
+                                 .claims.value();
+  EXPECT_EQ(claims.call, "r");
+  EXPECT_EQ(claims.issue_time, kNow - 10s);
+  EXPECT_EQ(claims.profile, (Profile{"Ann", "m", {{"a", "1"}}}));
+  EXPECT_EQ(claims.grants, (Grants{.publish_sources = to_mask(TrackSource::kScreen),
+                                   .data_override = false,
+                                   .is_hidden = true}));
+  const TokenClaims copy = parse_token(create_token(kKey, claims)).claims.value();
+  EXPECT_EQ(copy.grants, claims.grants);
+  EXPECT_EQ(copy.profile, claims.profile);
+}
+
+TEST(TokenTest, LiveKitTokenIsRefusedWithItsCause) {
+  const auto get_livekit_error = [](const std::string& claims, const std::string& grants) {
+    return get_error(sign_json(R"({"iss":"1","sub":"ann","exp":1800000600,)" + claims +
+                               R"("video":{"room":"r","roomJoin":true)" + grants + "}}"));
+  };
+  EXPECT_EQ(get_livekit_error("", ""), "");
+  EXPECT_THAT(get_livekit_error(R"("iss":"2",)", ""), HasSubstr("API key"));
+  EXPECT_THAT(get_livekit_error("", R"(,"roomJoin":false)"), HasSubstr("roomJoin"));
+  EXPECT_THAT(get_livekit_error("", R"(,"canPublishSources":[1])"), HasSubstr("canPublishSources"));
+  EXPECT_THAT(get_livekit_error(R"("attributes":{"a":1},)", ""), HasSubstr("attributes"));
+  EXPECT_THAT(get_livekit_error(R"("name":")" + std::string(257, 'n') + "\",", ""),
+              HasSubstr("256 bytes"));
+}
+
+// Without an issue time, it would become acceptable after the end of a revocation.
+TEST(TokenTest, OverlongLiveKitTokenIsRefusedUntilItsExpiry) {
+  const std::string token = sign_json(R"({"iss":"1","sub":"ann","nbf":1700000000,"exp":1800000600,
+      "video":{"room":"r","roomJoin":true}})");
+  EXPECT_THAT(verify_token({kKey}, token, kNow, 24h).error, HasSubstr("max_token_lifetime_s"));
+}
+
 TEST(TokenTest, ClaimsSurviveARoundTripWithAnyConfiguredKey) {
   const TokenClaims claims{"call", "ann", {false, true, false}, kNow + 1min, kNow - 123ms};
   const std::string token = create_token(kKey, claims);

@@ -1,5 +1,4 @@
 // The events for the webhook: each saved change is reported at least once, and always alike.
-#include "tests/support/known_issue.h"
 #include "tests/unit/directory/restore_fixture.h"
 
 namespace listcast::directory {
@@ -318,7 +317,7 @@ TEST_F(EventsTest, RestoreRepeatsNoEndAndBoundsTheDurationsThatItHasLost) {
   EXPECT_EQ(count_undelivered_records(), 0);
 }
 
-TEST_F(EventsTest, KeptMemberGetsALeaveOnlyIfItIsHeardAfterTheRestore) {
+TEST_F(EventsTest, KeptMemberIsLostAtAKnownTimeOnlyIfItIsHeardAfterTheRestore) {
   start_cluster();
   TestClient& alice = join("alice");
   for (const char* identity : {"bob", "carol", "dave", "eve"}) join(identity);
@@ -337,11 +336,16 @@ TEST_F(EventsTest, KeptMemberGetsALeaveOnlyIfItIsHeardAfterTheRestore) {
   run_for(2min);
   leave(alice);
   run_for(1s);
-  EXPECT_THAT(list_ends(), ElementsAre("bob left", "eve left", "carol left", "eve lost",
-                                       "dave left", "bob lost", "alice left", "call left"));
+  EXPECT_THAT(list_ends(), ElementsAre("bob left", "eve left", "carol lost", "eve lost",
+                                       "dave lost", "bob lost", "alice lost", "call lost"));
+  std::vector<std::string> exact_ends;
+  for (const auto& [key, event] : events) {
+    if (event.earliest_end_ms == event.time_ms) exact_ends.push_back(event.identity);
+  }
+  EXPECT_THAT(exact_ends, ElementsAre("carol", "dave", "alice", ""));
 }
 
-TEST_F(EventsTest, KnownIssueKeptMemberThatMissedItsRemovalGetsASecondLeave) {
+TEST_F(EventsTest, KeptMemberThatMissedItsRemovalGetsNoSecondLeave) {
   start_cluster();
   join("alice");
   TestClient& bob = join("bob");
@@ -354,9 +358,9 @@ TEST_F(EventsTest, KnownIssueKeptMemberThatMissedItsRemovalGetsASecondLeave) {
   heal_network();
   run_for(20s);
   leave(bob);
+  leave(join("carol"));
   run_for(1s);
-  testing::expect_known_issue(
-      [&] { EXPECT_THAT(list_ends(), ::testing::Contains("bob left").Times(1)); });
+  EXPECT_THAT(list_ends(), ElementsAre("bob left", "bob lost", "carol left"));
 }
 
 TEST_F(EventsTest, RecoveryOfSingleReplicasChangesNoEventIdOrMemberId) {

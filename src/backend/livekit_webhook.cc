@@ -1,0 +1,71 @@
+#include "backend/livekit_webhook.h"
+
+#include <algorithm>
+
+#include "backend/json_format.h"
+#include "livekit/descriptions.h"
+#include "livekit/json_message.h"
+#include "livekit/room_service.pb.h"
+#include "membership/roster_codec.h"
+
+namespace listcast::backend {
+namespace {
+
+using directory::CallEvent;
+using membership::Roster;
+
+// Returns the call's current roster, or else one with what the event tells.
+Roster select_roster(const std::vector<Roster>& rosters, const CallEvent& event) {
+  const auto roster = std::ranges::find(rosters, event.call_id, &Roster::call_id);
+  if (roster != rosters.end() && roster->is_active()) return *roster;
+  const bool has_call_start = event.type == CallEvent::Type::kCallEnded && event.start_ms;
+  return {.call_name = event.call_name,
+          .call_id = event.call_id,
+          .start_time_s = static_cast<uint32_t>(has_call_start ? *event.start_ms / 1000 : 0)};
+}
+
+livekit::proto::ParticipantInfo describe_member(const Roster& roster, const CallEvent& event) {
+  if (const membership::Member* member = roster.find_member(event.member_id))
+    return livekit::describe_participant(*member);
+  livekit::proto::ParticipantInfo participant = livekit::describe_participant(
+      {.id = event.member_id,
+       .identity = event.identity,
+       .profile = {event.display_name},
+       .join_time_s = static_cast<uint32_t>(event.start_ms.value_or(event.time_ms) / 1000)});
+  participant.clear_permission();
+  if (event.type != CallEvent::Type::kMemberLeft) return participant;
+  participant.set_state(livekit::proto::ParticipantInfo::DISCONNECTED);
+  participant.set_disconnect_reason(livekit::describe_removal(event.reason));
+  return participant;
+}
+
+}  // namespace
+
+std::vector<std::string> format_livekit_events(const directory::EventBatch& batch) {
+  // Indexed by CallEvent::Type.
+  constexpr std::array kEventNames = {"participant_joined", "participant_left", "room_finished",
+                                      "room_started"};
+  std::vector<Roster> rosters;
+  for (const directory::ValuePointer& value : batch.values)
+    rosters.push_back(membership::decode_roster(value->roster()).value_or(Roster{}));
+  std::vector<std::string> bodies;
+  for (const CallEvent& event : batch.events) {
+    const Roster roster = select_roster(rosters, event);
+    livekit::proto::WebhookEvent message;
+    *message.mutable_room() = livekit::describe_room(roster);
+    message.set_created_at(event.time_ms / 1000);
+    const auto add_body = [&](CallEvent::Type type, std::string_view id_suffix) {
+      message.set_event(kEventNames.at(to_integer(type)));
+      message.set_id("EV_" + format_event_id(event).append(id_suffix));
+      bodies.push_back(livekit::serialize_json_message(message, /*is_twirp_response=*/false));
+    };
+    if (event.type == CallEvent::Type::kMemberJoined && event.sequence == 1)
+      add_body(CallEvent::Type::kCallCreated, "-start");
+    if (event.member_id != MemberId{})
+      *message.mutable_participant() = describe_member(roster, event);
+    add_body(event.type, "");
+  }
+  return bodies;
+}
+
+}  // namespace listcast::backend

@@ -1,0 +1,40 @@
+// The interface of the module that writes recordings with FFmpeg's libraries. Only `listcast
+// record` loads it, because those libraries would cost every node memory and start-up time.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/time.h"
+
+namespace listcast::record {
+
+struct Frame {
+  // With the codec, it names a stream of the file.
+  std::string label;
+  // A name of rtp::kCodecs. H.264 is in the format of its annex B.
+  std::string_view codec;
+  // Since the start of the file. Frames of different streams are in order within a second or two.
+  Duration time{};
+  // The first frame of a video stream is one.
+  bool is_keyframe = false;
+  Bytes data;
+};
+
+// A Matroska file that is playable between any two calls. Errors throw std::runtime_error.
+class MediaFile {
+ public:
+  virtual ~MediaFile() = default;
+
+  // Fills the pauses of audio with silence. A new stream makes it copy the file.
+  virtual void write_frames(std::span<const Frame> frames) = 0;
+  // Adds the duration and the index for seeking. No other call may follow.
+  virtual void finish_file() = 0;
+};
+
+// The module's only symbol. The first frames create `path`, and the caller owns the result.
+extern "C" [[gnu::visibility("default")]] MediaFile* listcast_create_media_file(
+    const std::filesystem::path& path, const std::string& title, WallTime start_time);
+
+}  // namespace listcast::record

@@ -1,0 +1,245 @@
+// Profiles, hidden members, the backend's mutes and grants, and created calls.
+#include "membership/signed_roster.h"
+#include "tests/unit/directory/restore_fixture.h"
+
+namespace listcast::directory {
+namespace {
+
+using membership::Member;
+using membership::Roster;
+using Action = AdminRequest::Action;
+using Status = AdminResult::Status;
+
+constexpr SourceMask kMicrophone = to_mask(TrackSource::kMicrophone);
+const Grants kHidden{.can_publish = false, .is_hidden = true};
+
+class RoomStateTest : public RestoreFixture {
+ protected:
+  std::string make_profile_token(const std::string& identity, const Grants& grants,
+                                 const Profile& profile = {}) const {
+    return auth::create_token(keys.token.front(), {"call", identity, grants, get_wall_time() + 1h,
+                                                   get_wall_time(), profile});
+  }
+
+  RefusalReason try_join(const std::string& token) {
+    TestClient& client = start_join(token);
+    const RefusalReason reason = wait_for_result(client, client.join_id, true).reason;
+    run_for(100ms);
+    return reason;
+  }
+
+  AdminResult update_member(const std::string& identity, const MemberUpdate& update) {
+    return run_admin_request(0, {Action::kUpdateMember, "call", identity, {update}});
+  }
+
+  AdminResult update_call(Action action, const CallUpdate& update) {
+    return run_admin_request(0, {action, "call", "", {.call = update}});
+  }
+
+  AdminResult show_call(size_t node = 0) {
+    return run_admin_request(node, {Action::kShow, "call"});
+  }
+
+  Member read_member(const std::string& identity) {
+    const Roster roster = show_call().roster;
+    const Member* member = roster.find_identity(identity);
+    EXPECT_NE(member, nullptr) << identity;
+    return member != nullptr ? *member : Member{};
+  }
+};
+
+TEST_F(RoomStateTest, CallHasTwelveVisibleAndFourHiddenMembers) {
+  start_cluster();
+  for (size_t index = 0; index <= kMaxHiddenMemberCount; ++index) {
+    EXPECT_EQ(try_join(make_profile_token("bot" + std::to_string(index), kHidden)),
+              index < kMaxHiddenMemberCount ? RefusalReason::kNone : RefusalReason::kCallFull);
+  }
+  for (size_t index = 0; index < kMaxVisibleMemberCount; ++index) join(std::to_string(index));
+  EXPECT_EQ(try_join(make_token("late")), RefusalReason::kCallFull);
+  // A rejoin or an update takes a slot of its new kind.
+  EXPECT_EQ(try_join(make_token("bot0")), RefusalReason::kCallFull);
+  EXPECT_EQ(update_member("0", {{.is_hidden = true}}).reason, RefusalReason::kCallFull);
+  EXPECT_EQ(try_join(make_profile_token("bot1", kHidden)), RefusalReason::kNone);
+  run_for(1s);
+  EXPECT_EQ(clients[0].list_identities().size(), kMaxCallSize);
+
+  // A proof lacks the hidden members of a full call, which must not take that for their removal.
+  update_member("0", {.profile = {"Zero"}});
+  isolate_host(clients[0].port);
+  update_member("0", {.profile = {"Nought"}});
+  run_for(1s);
+  clients[0].core->accept_removal_proof(network.now,
+                                        as_bytes(clients[6].core->get_removal_proof()));
+  EXPECT_TRUE(clients[0].core->is_member());
+  run_admin_request(0, {Action::kKick, "call", "bot0"});
+  run_for(1s);
+  clients[0].core->accept_removal_proof(network.now,
+                                        as_bytes(clients[6].core->get_removal_proof()));
+  EXPECT_FALSE(clients[0].core->is_member());
+}
+
+TEST_F(RoomStateTest, LargestRosterFitsItsLimitAndCanStillBeModeratedAndRecovered) {
+  network.delay = 1ms;
+  start_cluster();
+  for (int index = 0; index < 115; ++index) {
+    join(std::to_string(index));
+    update_member(std::to_string(index), {{.can_publish = false}, {}, kAllSources});
+    run_admin_request(0, {Action::kKick, "call", std::to_string(index)});
+  }
+  std::vector<std::string> identities;
+  for (size_t index = 0; index < kMaxCallSize; ++index) {
+    identities.emplace_back(auth::kMaxNameSize, 'a' + index);
+    ASSERT_EQ(try_join(make_profile_token(identities.back(),
+                                          index < kMaxHiddenMemberCount ? kHidden : Grants{})),
+              RefusalReason::kNone);
+  }
+  // Halving the size fills the roster to its last byte.
+  size_t refusal_count = 0;
+  for (size_t size = 2048; size > 0; size /= 2) {
+    for (const std::string& identity : identities) {
+      const std::string metadata = read_member(identity).profile.metadata + std::string(size, 'm');
+      refusal_count += update_member(identity, {.profile = {.metadata = metadata}}).reason ==
+                       RefusalReason::kTooLarge;
+    }
+  }
+  EXPECT_GT(refusal_count, 0);
+  EXPECT_EQ(update_call(Action::kUpdateCall, {"metadata"}).reason, RefusalReason::kTooLarge);
+  for (const std::string& identity : identities) {
+    const MemberUpdate update{{true, true, 1, true, true}, {}, kAllSources};
+    EXPECT_EQ(update_member(identity, update).status, Status::kSaved);
+  }
+  run_for(3s);
+  const size_t roster_size = clients.back().core->get_signed_roster().size();
+  EXPECT_GT(roster_size, membership::kMaxSignedRosterSize - 1500);
+  EXPECT_LE(roster_size, membership::kMaxSignedRosterSize);
+  const Roster roster = show_call().roster;
+  EXPECT_EQ(clients.back().core->get_roster(), roster);
+  erase_disk(0);
+  start_node(0);
+  ASSERT_TRUE(wait_until([&] { return is_available(0); }, 10s));
+  EXPECT_EQ(show_call().roster, roster);
+}
+
+TEST_F(RoomStateTest, MuteAndGrantsOutlastEarlierTokensButNotALaterOneOrTheCall) {
+  start_cluster();
+  join("alice");
+  const std::string earlier_token = make_token("bob");
+  ASSERT_EQ(try_join(earlier_token), RefusalReason::kNone);
+  ASSERT_EQ(update_member("bob", {{.can_subscribe = false}, {}, kMicrophone}).status,
+            Status::kSaved);
+  const auto is_moderated = [&] {
+    const Member bob = read_member("bob");
+    EXPECT_EQ(bob.muted_sources == kMicrophone, !bob.grants.can_subscribe);
+    return bob.muted_sources == kMicrophone;
+  };
+  TestClient& bob = clients.back();
+  EXPECT_EQ(wait_for_result(bob, bob.core->refresh_token(network.now, earlier_token)).outcome,
+            Outcome::kSaved);
+  run_for(5s);
+  EXPECT_TRUE(is_moderated());
+  leave(bob);
+  ASSERT_EQ(try_join(earlier_token), RefusalReason::kNone);
+  EXPECT_TRUE(is_moderated());
+  join("bob");
+  EXPECT_FALSE(is_moderated());
+  ASSERT_EQ(try_join(earlier_token), RefusalReason::kNone);
+  EXPECT_TRUE(is_moderated());
+  run_admin_request(0, {Action::kEnd, "call"});
+  ASSERT_EQ(try_join(earlier_token), RefusalReason::kNone);
+  EXPECT_FALSE(is_moderated());
+}
+
+TEST_F(RoomStateTest, MemberUpdatesItsProfileInOrderAndOnlyWithTheGrant) {
+  start_cluster();
+  try_join(make_profile_token("alice", {.can_update_profile = true}, {"Alice", "m", {{"a", "1"}}}));
+  TestClient& alice = clients.back();
+  TestClient& bob = join("bob");
+  should_drop = [&](const auto&) { return random() % 4 == 0; };
+  alice.core->update_profile(network.now, {.attributes = {{"b", "2"}, {"c", "3"}}});
+  const RequestId large_id =
+      alice.core->update_profile(network.now, {.metadata = std::string(kMaxProfileBytes, 'm')});
+  const RequestId last_id =
+      alice.core->update_profile(network.now, {"Ally", {}, {{"a", ""}, {"b", "4"}}});
+  EXPECT_EQ(wait_for_result(alice, last_id, true).outcome, Outcome::kSaved);
+  EXPECT_EQ(alice.find_result(large_id).value().reason, RefusalReason::kTooLarge);
+  EXPECT_EQ(wait_for_result(bob, bob.core->update_profile(network.now, {"Robert"}), true).reason,
+            RefusalReason::kPermissionDenied);
+  should_drop = nullptr;
+  run_for(2s);
+  EXPECT_EQ(bob.core->get_roster().members[0].profile,
+            (Profile{"Ally", "m", {{"b", "4"}, {"c", "3"}}}));
+  EXPECT_EQ(bob.core->get_roster().members[1].profile, Profile{});
+}
+
+TEST_F(RoomStateTest, CreatedCallKeepsItsSettingsWhileEmptyUntilItsTimeouts) {
+  purge_interval = 20s;
+  start_cluster();
+  EXPECT_EQ(update_call(Action::kUpdateCall, {"agenda"}).status, Status::kNotFound);
+  const Roster created = update_call(Action::kCreate, {"agenda", 1, 200, 10}).roster;
+  run_for(190s);
+  TestClient& alice = join("alice");
+  EXPECT_EQ(alice.core->get_roster().call_id, created.call_id);
+  EXPECT_EQ(alice.core->get_roster().settings.metadata, "agenda");
+  EXPECT_EQ(try_join(make_token("bob")), RefusalReason::kCallFull);
+  run_for(20s);
+  leave(alice);
+  run_for(8s);
+  EXPECT_EQ(nodes[1].replica->list_live_calls("", 10).size(), 1);
+  kill_node(0);
+  run_for(6s);
+  // No request has ended it.
+  EXPECT_THAT(nodes[1].replica->list_live_calls("", 10), IsEmpty());
+  EXPECT_EQ(join("bob").core->get_roster().settings, membership::CallSettings{});
+}
+
+TEST_F(RoomStateTest, EndRemovesACreatedCallWithOrWithoutMembers) {
+  start_cluster();
+  for (const bool has_member : {false, true}) {
+    update_call(Action::kCreate, {"agenda"});
+    if (has_member) join("alice");
+    EXPECT_EQ(run_admin_request(0, {Action::kEnd, "call"}).status, Status::kSaved);
+    EXPECT_EQ(show_call().status, Status::kNotFound);
+  }
+}
+
+TEST_F(RoomStateTest, RoomStateSurvivesPowerLossAndARestoreThatKeepsMembers) {
+  start_cluster();
+  run_admin_request(0, {Action::kCreate, "empty", "", {.call = {"later"}}});
+  try_join(make_profile_token("bot", kHidden, {"Bot"}));
+  join("alice");
+  update_member("alice", {{.publish_sources = kMicrophone}, {"Alice"}, kMicrophone});
+  const Roster saved = update_call(Action::kUpdateCall, {"agenda"}).roster;
+  const auto check_state = [&] {
+    const Roster roster = show_call().roster;
+    EXPECT_EQ(roster.members, saved.members);
+    EXPECT_EQ(roster.settings, saved.settings);
+    EXPECT_EQ(run_admin_request(0, {Action::kShow, "empty"}).roster.settings.metadata, "later");
+  };
+  for (size_t index = 0; index < nodes.size(); ++index) cut_power(index);
+  for (size_t index = 0; index < nodes.size(); ++index) start_node(index);
+  ASSERT_TRUE(wait_until([&] { return is_available(0); }, 10s));
+  check_state();
+  const Backup backup = take_backup();
+  restore_backup(backup, /*keeps_members=*/true);
+  check_state();
+  restore_backup(backup, /*keeps_members=*/false);
+  EXPECT_EQ(run_admin_request(0, {Action::kShow, "empty"}).status, Status::kNotFound);
+}
+
+TEST_F(RoomStateTest, ReplicaAsksAMemberForItsTracksWithoutAWrite) {
+  start_cluster();
+  TestClient& alice = join("alice");
+  const Roster roster = alice.core->get_roster();
+  const std::vector<membership::TrackSummary> tracks = {{"microphone", false, true}};
+  alice.core->set_track_source([&] { return std::vector(tracks); });
+  Replica& replica = *nodes[get_node(0)].replica;
+  EXPECT_THAT(replica.poll_tracks(network.now, "call", roster.call_id), IsEmpty());
+  run_for(200ms);
+  const MemberTracks answer = replica.poll_tracks(network.now, "call", roster.call_id)[MemberId{1}];
+  EXPECT_EQ(answer.tracks, tracks);
+  EXPECT_LT(answer.age, 200ms);
+  EXPECT_EQ(show_call().roster.version, roster.version);
+}
+
+}  // namespace
+}  // namespace listcast::directory

@@ -1,0 +1,1 @@
+listcast_add_unit_test(record listcast_record)
