@@ -39,4 +39,13 @@ looks the same whether or not the previous gateway has delivered it.
 
 The acknowledgement alone is not enough: it can take a fast path and overtake an old packet. The answer must also come from the epoch of the packet: in 1 of 300 seeds, the sender's previous host answered first. A sender that does not answer is delivered after 1.6 s, which
 is longer than its uplink and the downlink together keep a packet. A one-way partition therefore costs 1.6 s of audio at a move, and not all of it.
-Video is not covered, because it starts at a keyframe.
+
+Video was exempt at first, since it starts at a keyframe. That was wrong once whole calls moved together: in 1 of 300 simulator seeds, a sender that had just moved
+sent a keyframe, which the receiver got at its old gateway and, 100 ms later, at its new one. Video now follows the same rule, and the sender requests a keyframe when it learns of the move.
+
+**A planned move still loses 2 to 9 packets per flow** (simulated), because the browser closes one connection before the next one carries media. Two designs were considered and not built.
+
+| Design | Result | Needs |
+|---|---|---|
+| The old gateway stops delivery and issues a record with its exact positions. The new one requests the rest from the senders' histories. | Audio without loss, one round trip late. Video still waits for a keyframe, because the new connection has a new decoder. | A request and a wait in each browser client, and a standby that buffers media which overtakes `resume` |
+| Both connections carry media until each track has switched at a sequence number that its sender names, for video at a keyframe. | No loss | Relays and routers that address two epochs of one member at once, and clients that play and encode on two connections |

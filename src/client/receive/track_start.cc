@@ -27,9 +27,7 @@ bool TrackStart::admit_record(TimePoint now, const Peer& sender, const wire::Med
   wait_end_time_ = std::min(wait_end_time_, now + kMaxWait);
   const bool awaits_sender =
       now < wait_end_time_ && !has_answered_move(sender, header.sequence >> kEpochShift);
-  // Video waits for a keyframe that is requested after the move.
-  const bool may_be_repeated = header.media_class == wire::MediaClass::kAudio &&
-                               (awaits_sender || precedes_move(sender, header));
+  const bool may_be_repeated = awaits_sender || precedes_move(sender, header);
   const bool may_be_replay = header.is_resent && now < introduction_time_ + kMaxRepairDuration;
   if (!may_be_repeated && !may_be_replay) return true;
   min_sequence_ = header.sequence + 1;

@@ -23,7 +23,7 @@ constexpr double kMaxStaticKbps = 100;
 void MediaSender::update_tracks(TimePoint now) {
   while (tracks_.size() < catalog_.get_id_limit())
     tracks_.push_back({.next_sequence = first_sequence_});
-  for (Peer& peer : peers_.list_peers()) mark_resumption_point(peer);
+  for (Peer& peer : peers_.list_peers()) mark_resumption_point(now, peer);
   for (size_t id = 0; id < tracks_.size(); ++id) {
     Track& track = tracks_[id];
     const TrackCatalog::Entry* entry = catalog_.find_track(id);
@@ -72,12 +72,16 @@ void MediaSender::update_tracks(TimePoint now) {
   }
 }
 
-void MediaSender::mark_resumption_point(Peer& peer) const {
+void MediaSender::mark_resumption_point(TimePoint now, Peer& peer) {
   proto::ResumptionPoint& point = peer.resumption_point;
   if (point.epoch() == peer.channel.get_peer_epoch()) return;
   point.set_epoch(peer.channel.get_peer_epoch());
   point.clear_next_sequences();
-  for (const Track& track : tracks_) point.add_next_sequences(track.next_sequence);
+  for (uint8_t id = 0; id < tracks_.size(); ++id) {
+    point.add_next_sequences(tracks_[id].next_sequence);
+    // The peer discards every earlier keyframe.
+    if ((tracks_[id].listed & to_bit(peer.slot)) != 0) request_keyframe(now, id);
+  }
 }
 
 bool MediaSender::is_active(TimePoint now, uint8_t track_id) const {

@@ -146,7 +146,7 @@ class MediaSender {
   TimePoint get_next_deadline() const { return next_deadline_; }
 
  private:
-  void mark_resumption_point(Peer& peer) const;
+  void mark_resumption_point(TimePoint now, Peer& peer);
   void request_keyframe(TimePoint now, uint8_t track_id);
   // For requests that are repeated: one for direct `peers` alone waits for the uplink's budget.
   void request_keyframe_within_budget(TimePoint now, uint8_t track_id, PeerMask peers);

@@ -188,6 +188,22 @@ TEST_P(ResumptionTest, ReplaysRepeatNothingThatThePreviousCoreHasDelivered) {
   }
 }
 
+TEST_P(ResumptionTest, NoVideoFromBeforeTheMoveIsDelivered) {
+  site_delay_ = 1ms;
+  add_participants(2, 2);
+  start_call();
+  Participant& original = participants_[0];
+  Participant& peer = participants_[1];
+  // The peer's packets are under way for longer than the move takes.
+  peer.uplink.added_delay = 100ms;
+  run_for(1s);
+  original.port.is_stopped = true;
+  const uint64_t sent_count = peer.send_times[kVideo].size();
+  Participant& resumed = resume_member(original.core.export_state(), 0);
+  run_for(2s);
+  EXPECT_GE(resumed.get_flow(peer, kVideo).deliveries.at(0).sequence, sent_count);
+}
+
 TEST_P(ResumptionTest, SecondAttemptWithTheSameStateSupersedesTheFirst) {
   add_participants(2, 2);
   start_call({});
