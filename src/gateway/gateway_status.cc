@@ -87,7 +87,7 @@ void write_metrics(const GatewayStatus& status, admin::MetricsWriter& writer) {
       {"oversized", counters.oversized_packet_count},
       {"upstream_loss", counters.upstream_loss_drop_count},
       {"congestion", counters.congestion_drop_count},
-      {"rate_limited", counters.rate_limit_drop_count},
+      {"excess_rate", counters.rate_limit_drop_count},
       {"overload", counters.overload_drop_count},
       {"socket_overflow", status.socket_overflow_count}};
   for (const auto& [reason, count] : drops) {
