@@ -131,8 +131,10 @@ def test_page_warns_while_no_relay_works(meeting: Meeting) -> None:
     url = cluster.get_gateway_url("site-0-gateway-0")
     ann.open_url(f"{url}/#token={meeting.create_token('ann', '--no-share-address')}")
     ann.click_button("#join")
+    # Browsers of one gateway need no relay.
     ann.run_script(
-        "await new room.constructor().connect(location.origin, values[0])",
+        "await new room.constructor().connect(values[0], values[1])",
+        cluster.get_gateway_url("site-1-gateway-0"),
         meeting.create_token("bob", "--no-share-address"),
     )
     ann.wait_for_text("#people-list", "bobConnection: excellent")
