@@ -14,6 +14,8 @@ constexpr Duration kInitialMaxJoinDelay = 100ms;
 constexpr int kJoinDelayFactor = 4;
 // A join with its first state and offer.
 constexpr size_t kMaxUnauthorizedBytes = 2 * http::kMaxWebSocketMessageBytes;
+// A longer message counts as several, because the media thread parses it.
+constexpr double kMessageUnitBytes = 16 * 1024;
 // A resumed client learns of its removal within this time, and must not renew its record before.
 constexpr Duration kMembershipCheckDuration = 3s;
 
@@ -28,9 +30,11 @@ void BrowserSession::handle_message(TimePoint now, std::string_view message) {
   if (state_ == State::kClosed) return;
   run_guarded(now, [&] {
     message_time_ = now;
-    if (!message_budget_.try_consume(now)) {
+    if (!message_budget_.try_consume(now,
+                                     std::max<double>(1, message.size() / kMessageUnitBytes))) {
       return send_error(
-          {"rate_limited", fmt::format("the limit is {} messages per second", kMessagesPerSecond)},
+          {"rate_limited", fmt::format("the limit is {} messages of {} bytes per second",
+                                       kMessagesPerSecond, kMessageUnitBytes)},
           "", true);
     }
     if (state_ < State::kStandby &&

@@ -124,6 +124,20 @@ std::optional<RtcpContent> parse_rtcp(ByteView datagram) {
   return content;
 }
 
+size_t estimate_rtcp_work(ByteView datagram) {
+  // Four bytes of a NACK name up to 17 packets.
+  size_t work = 4 * datagram.size();
+  for (ByteReader reader(datagram); reader.is_valid() && reader.get_remaining_size() > 0;) {
+    const uint8_t format = reader.read<uint8_t>() & kFormatMask;
+    const auto type = reader.read<uint8_t>();
+    ByteReader body(reader.read_bytes(4 * read_big_endian_16(reader)));
+    if (type != kTransportLayerFeedbackType || format != kTransportWideFormat) continue;
+    body.read_bytes(10);  // Two SSRCs and the base sequence number
+    work += read_big_endian_16(body);
+  }
+  return work;
+}
+
 RtcpWriter::RtcpWriter(const SenderReport& report, std::string_view canonical_name)
     : ssrc_(report.ssrc) {
   add_packet(

@@ -54,6 +54,9 @@ struct RtcpContent {
 
 // Returns nothing unless `datagram` consists of whole RTCP packets.
 std::optional<RtcpContent> parse_rtcp(ByteView datagram);
+// Returns about how many packets `datagram` can report on, also if it is malformed. The time of
+// parse_rtcp is proportional to that, and the time of this function only to the size.
+size_t estimate_rtcp_work(ByteView datagram);
 
 // Builds a compound packet, which starts with a report and the canonical name of its sender.
 class RtcpWriter {

@@ -175,6 +175,9 @@ bool PeerConnection::handle_datagram(TimePoint now, TimePoint arrival_time, Byte
   if (plaintext.empty()) return false;
   if (const auto packet = is_rtcp(plaintext) ? std::nullopt : rtp::parse_packet(plaintext)) {
     handle_rtp(arrival_time, *packet);
+  } else if (is_rtcp(plaintext) &&
+             !rtcp_budget_.try_consume(arrival_time, rtp::estimate_rtcp_work(plaintext))) {
+    ++counters_.rate_limit_drop_count;
   } else if (const auto content = rtp::parse_rtcp(plaintext)) {
     handle_rtcp(*content);
   } else {
@@ -418,6 +421,13 @@ void PeerConnection::send_packet(TimePoint now, SourceId source, const rtp::Sour
     downlink_.send_rtcp(now,
                         rtp::RtcpWriter(*report, senders_.at(source).stream_id).get_datagram());
   }
+}
+
+bool PeerConnection::needs_keyframe(uint32_t member_id) const {
+  return std::ranges::any_of(confirmed_streams_, [&](const auto& entry) {
+    const auto& [source, stream] = entry;
+    return source.member_id == member_id && stream->is_video() && stream->needs_keyframe();
+  });
 }
 
 bool PeerConnection::admit_idle_keyframe_request(TimePoint now, SourceId source) {

@@ -117,6 +117,8 @@ class PeerConnection {
     send_packet(now, source, rtp::SourcePacket(packet), codec);
   }
   void handle_gap(SourceId source, const Gap& gap);
+  // Whether a subscription to one of the member's videos waits for a keyframe.
+  bool needs_keyframe(uint32_t member_id) const;
   // See SendStream::admit_idle_keyframe_request. False without a subscription that is ready.
   bool admit_idle_keyframe_request(TimePoint now, SourceId source);
   Downlink& get_downlink() { return downlink_; }
@@ -178,6 +180,9 @@ class PeerConnection {
   SrtpTransport transport_;
   Downlink downlink_;
   ArrivalLog arrivals_;
+  // In units of rtp::estimate_rtcp_work, of which one datagram can have 400,000. The rate is
+  // several times what a full call needs, and takes about 1% of a core.
+  TokenBucket rtcp_budget_{/*tokens_per_second=*/300'000, /*capacity=*/300'000};
   // The time of the call in progress, for the streams' sinks.
   TimePoint now_;
 

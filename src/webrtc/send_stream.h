@@ -65,6 +65,7 @@ class SendStream {
                               reinterpret_cast<const char*>(this));
   }
 
+  bool needs_keyframe() const { return video_state_ != VideoState::kFlowing; }
   bool is_video() const { return formats_.front().codec->kind == TrackKind::kVideo; }
   uint32_t get_ssrc() const { return ssrc_; }
   // The layer that the browser gets.
@@ -98,7 +99,6 @@ class SendStream {
   // Drops whole frames, from an overload to the next keyframe.
   bool admit_video(const PacketView& packet);
   void suspend_video(VideoState cause) { video_state_ = std::max(video_state_, cause); }
-  bool needs_keyframe() const { return video_state_ != VideoState::kFlowing; }
   void count_dropped_packet();
   // `storage` holds the payload of `packet`.
   void send_media(TimePoint now, rtp::Packet& packet, const Payload& storage, const Format& format);
