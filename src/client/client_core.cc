@@ -130,6 +130,11 @@ DataSendResult ClientCore::send_data(TimePoint now, std::span<const std::uint8_t
   return {error, error == ErrorCode::kOk ? id : 0};
 }
 
+void ClientCore::refuse_repeated_data() {
+  if (MediaSession* session = implementation_->find_media_session())
+    session->get_data_exchange().refuse_repetitions();
+}
+
 void ClientCore::confirm_data(std::uint32_t sender_id, std::uint64_t message_id) {
   if (MediaSession* session = implementation_->find_media_session())
     session->get_data_exchange().confirm_message(MemberId{sender_id}, message_id);

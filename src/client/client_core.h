@@ -164,6 +164,9 @@ class ClientCore {
                            const DataOptions& options, std::uint64_t reliable_id = 0);
   // Confirms the sender's reliable messages up to `message_id`. See ClientOptions::confirms_data.
   void confirm_data(std::uint32_t sender_id, std::uint64_t message_id);
+  // For a resumed core whose user has forgotten the ids that it received. What its predecessors
+  // have not confirmed is then reported to the senders, instead of arriving twice.
+  void refuse_repeated_data();
 
   // Sending. Tracks can be published in any state and persist across incarnations, with sequence
   // numbers that restart at 0.

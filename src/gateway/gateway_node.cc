@@ -61,7 +61,8 @@ class GatewayNode {
                                        [this](const http::HttpRequest&, const auto& websocket) {
                                          return dispatcher_.accept_json_websocket(websocket);
                                        });
-    add_livekit_routes(public_server_, dispatcher_, is_draining_);
+    add_livekit_routes(
+        public_server_, dispatcher_, [this] { return get_config(); }, is_draining_);
     sdk_service_.add_routes(public_server_);
     add_leave_route(
         public_server_, [this] { return get_config(); },

@@ -160,8 +160,11 @@ class LiveKitMeeting(Meeting):
         fields = {"iss": str(self.key["id"]), "sub": identity, "nbf": now, "exp": now + 600}
         return jwt.encode({**fields, "video": video, **(claims or {})}, self.key["secret"])
 
-    def start_browser_client(self, **room_options: Any) -> BrowserClient:
-        return BrowserClient(self.start_chromium(), self.page_url, **room_options)
+    def start_browser_client(
+        self, extra_flags: tuple[str, ...] = (), **room_options: Any
+    ) -> BrowserClient:
+        page = self.enter_context(contextlib.closing(ChromiumPage(extra_flags=extra_flags)))
+        return BrowserClient(page, self.page_url, **room_options)
 
     def start_node_client(self) -> NodeClient:
         return self.enter_context(contextlib.closing(NodeClient(self.packages)))

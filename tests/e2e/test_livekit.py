@@ -28,7 +28,7 @@ def call(tmp_path_factory, livekit_packages):
             meeting.ned = meeting.start_node_client()
             meeting.ned.connect_room(meeting.get_url("site-1"), meeting.create_livekit_token("ned"))
             meeting.ned.publish_media()
-            meeting.rex = meeting.start_browser_client()
+            meeting.rex = meeting.start_browser_client(dynacast=True)
             token = meeting.create_livekit_token("rex")
             meeting.rex.run_script("renderConference(...values)", meeting.get_url(), token)
             yield meeting
@@ -152,6 +152,23 @@ def test_track_settings_select_a_layer_and_subscriptions_end_and_return(call):
         wait_until(lambda: time.time() - client.list_media_times("rex", "video")[-1] > 0.5)
         client.run_script(f"{publications}.forEach((entry) => entry.setSubscribed(true))")
         client.wait_for_media("rex")
+
+
+def test_unwatched_layers_stop_and_return(call):
+    script = """const { sender } = room.localParticipant.getTrackPublication("camera").track;
+        return sender.getParameters().encodings.map(({ active }) => active).join() === values[0]"""
+    rex = "room.remoteParticipants.get('rex')"
+    for limit, expected in ((0, "true,false"), (2, "true,true")):
+        call.pat.run_script(f"{rex}.setVideoPreference({{ maxLayer: values[0] }})", limit)
+        for client in (call.ann, call.ned):
+            client.run_script(
+                f"""const camera = [...{rex}.trackPublications.values()].find(({{ source }}) =>
+                    source === "camera" || source === 1);
+                camera.setVideoQuality ? camera.setVideoQuality(values[0])
+                    : camera.setSubscribed(values[0] > 0);""",
+                limit,
+            )
+        call.rex.wait_for_script(script, expected)
 
 
 def test_names_attributes_speakers_and_quality_are_reported(call):

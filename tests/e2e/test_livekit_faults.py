@@ -109,6 +109,29 @@ def test_relay_failures_cost_under_a_second_and_joins_are_refused_without_the_di
     assert all(client.list_events("reconnected") == [] for client in call.clients.values())
 
 
+def test_our_browser_client_loses_no_data_message_when_its_gateway_is_killed(meeting):
+    ann = meeting.join_call(meeting.start_chromium(), "ann")
+    bob = meeting.join_call(meeting.start_chromium(), "bob")
+    for page in (ann, bob):
+        page.wait_for_script("return room.remoteParticipants.size === 1")
+    for page in (ann, bob):
+        page.run_script(
+            """window.numbers = [];
+            room.on("dataReceived", ({ payload }) => numbers.push(payload[0]));"""
+        )
+    for page in (ann, bob):
+        page.run_script(
+            """window.receipts = Array.from({ length: 200 }, (_, index) =>
+                new Promise((resolve) => setTimeout(resolve, 10 * index))
+                    .then(() => room.localParticipant.sendData(Uint8Array.of(index))));"""
+        )
+    meeting.cluster.processes[ann.run_script("return room.gateway")].kill()
+    for page in (ann, bob):
+        assert page.run_script("return Promise.all(receipts)") == [{"unconfirmed": []}] * 200
+    for page in (ann, bob):
+        assert page.run_script("return numbers") == list(range(200))
+
+
 def test_kick_ends_media_and_revokes_only_the_old_token(call):
     ann, wes = call.clients["ann"], call.clients["wes"]
     old_token = call.create_livekit_token("ann")

@@ -47,7 +47,9 @@ ErrorCode DataExchange::send_message(TimePoint now, uint64_t message_id, ByteVie
   for (const Peer& peer : peers_.list_peers()) {
     if (unknown_identities.erase(peer.member.identity) == 0 && !options.recipients.empty())
       continue;
-    get_channel(peer.member.id).sender.push_message(now, data, options.is_reliable);
+    DataSender& sender = get_channel(peer.member.id).sender;
+    sender.observe_epoch(peer.channel.get_peer_epoch());
+    sender.push_message(now, data, options.is_reliable);
     ++pending.recipient_count;
   }
   next_deadline_ = now;
@@ -68,13 +70,18 @@ void DataExchange::handle_frame(TimePoint now, const Peer& peer, const std::stri
   if (!frame.ParseFromString(bytes)) return;
   Channel& channel = get_channel(peer.member.id);
   if (frame.has_acknowledgement()) {
+    if (frame.acknowledgement().refuses_repetitions() &&
+        frame.acknowledgement().epoch() > channel.sender.get_receiver_epoch()) {
+      complete_messages(channel.sender.abandon_messages(), &peer);
+    }
     complete_messages(channel.sender.handle_acknowledgement(now, frame.acknowledgement()), nullptr);
     next_deadline_ = now;
     return;
   }
   if (!accepts_sender(peer)) return;
   if (frame.has_reliable()) {
-    channel.receiver.handle_fragment(frame.reliable());
+    if (!refuses_repetitions_ || frame.reliable().receiver_epoch() >= epoch_)
+      channel.receiver.handle_fragment(frame.reliable());
     channel.needs_acknowledgement = true;
     channel.is_request_repeated |= frame.reliable().is_repeated();
     next_deadline_ = std::min(next_deadline_, now + kAcknowledgementDelay);
@@ -129,6 +136,7 @@ void DataExchange::handle_timeout(TimePoint now) {
     if (!std::exchange(channel.needs_acknowledgement, false)) continue;
     proto::DataFrame frame;
     *frame.mutable_acknowledgement() = channel.receiver.make_acknowledgement(epoch_);
+    frame.mutable_acknowledgement()->set_refuses_repetitions(refuses_repetitions_);
     transmit_frame(now, peer, frame, std::exchange(channel.is_request_repeated, false));
   }
   for (size_t idle_count = 0; idle_count < channels_.size() && byte_budget_.get_tokens(now) > 0;) {

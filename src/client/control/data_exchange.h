@@ -15,6 +15,8 @@ class DataExchange {
 
   // For a resumed member.
   void set_epoch(uint64_t epoch) { epoch_ = epoch; }
+  // See ClientCore::refuse_repeated_data.
+  void refuse_repetitions() { refuses_repetitions_ = true; }
   // `member` is this client, with the source filter that it applies. Call it for each roster too.
   void set_member(const membership::Member& member);
   ErrorCode send_message(TimePoint now, uint64_t message_id, ByteView payload,
@@ -65,6 +67,7 @@ class DataExchange {
   const Router& router_;
   membership::Member member_;
   uint64_t epoch_ = 0;
+  bool refuses_repetitions_ = false;
   std::map<MemberId, Channel> channels_;
   std::map<uint64_t, PendingMessage> pending_messages_;  // By id
   size_t pending_size_ = 0;

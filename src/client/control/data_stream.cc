@@ -74,6 +74,10 @@ std::vector<uint64_t> DataSender::abandon_messages() {
   return ids;
 }
 
+void DataSender::observe_epoch(uint64_t epoch) {
+  if (reliable_messages_.empty()) receiver_epoch_ = std::max(receiver_epoch_, epoch);
+}
+
 TimePoint DataSender::get_expiry() const {
   return reliable_messages_.empty() ? kNever : confirmation_time_ + kDataConfirmationTimeout;
 }
@@ -115,6 +119,7 @@ std::optional<proto::DataFrame> DataSender::poll_reliable_frame(TimePoint now,
   }
   activity_time_ = now;
   fragment.set_window_start(window_start_);
+  fragment.set_receiver_epoch(receiver_epoch_);
   if (number == get_window_end()) return frame;
   const ReliableMessage& message =
       *std::ranges::upper_bound(reliable_messages_, number, {}, &ReliableMessage::end_number);

@@ -38,6 +38,9 @@ class DataSender {
                                                const proto::DataAcknowledgement& acknowledgement);
   // Gives up all messages, and returns the ids of the reliable ones.
   std::vector<uint64_t> abandon_messages();
+  // `epoch` is that of the receiver's state. It applies only while nothing is unconfirmed.
+  void observe_epoch(uint64_t epoch);
+  uint64_t get_receiver_epoch() const { return receiver_epoch_; }
   // Returns the next fragment. Reliable and lossy ones alternate.
   std::optional<proto::DataFrame> poll_frame(TimePoint now, Duration round_trip_time);
   // Of poll_frame. A value in the past means that a frame is ready.

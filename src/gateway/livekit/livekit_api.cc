@@ -2,6 +2,7 @@
 
 #include "auth/token.h"
 #include "gateway/livekit/livekit_signaling.h"
+#include "gateway/resumption_record.h"
 #include "io/clock.h"
 
 namespace listcast::gateway {
@@ -17,7 +18,7 @@ struct ConnectRequest {
 };
 
 // Throws HttpError. SDKs show the message only with status 401 or 403, and do not try again then.
-ConnectRequest read_connect_request(const http::HttpRequest& request) {
+ConnectRequest read_connect_request(const GatewayConfig& config, const http::HttpRequest& request) {
   constexpr std::string_view kScheme = "Bearer ";
   const std::string_view authorization = request.get_header_field("authorization");
   if (!authorization.starts_with(kScheme) && !request.query.contains("access_token"))
@@ -32,13 +33,16 @@ ConnectRequest read_connect_request(const http::HttpRequest& request) {
     result.token = livekit::parse_access_token(
         authorization.starts_with(kScheme) ? std::string(authorization.substr(kScheme.size()))
                                            : request.query.at("access_token"));
+    result.join = livekit::parse_join_request(request.query.at("join_request"));
+    // After a long outage, the backend's token may still admit the client.
+    if (!open_record(config.keys.gateway, io::read_wall_clock(), result.token.record))
+      result.token = {result.token.jwt};
     const auth::TokenResult token = auth::parse_token(result.token.jwt);
     if (!token.claims) throw http::HttpError(401, token.error);
     if (result.token.record.empty() &&
         token.claims->expiry + kClockTolerance < io::read_wall_clock())
       throw http::HttpError(401, "the token has expired");
     result.call_name = token.claims->call;
-    result.join = livekit::parse_join_request(request.query.at("join_request"));
   } catch (const std::invalid_argument& error) {
     throw http::HttpError(400, error.what());
   }
@@ -46,11 +50,11 @@ ConnectRequest read_connect_request(const http::HttpRequest& request) {
 }
 
 // A page cannot read why its WebSocket was refused, so it repeats the request here.
-http::HttpResponse validate_request(const http::HttpRequest& request) {
+http::HttpResponse validate_request(const GatewayConfig& config, const http::HttpRequest& request) {
   http::HttpResponse response{
       .body = "success", .content_type = "text/plain; charset=utf-8", .allows_any_origin = true};
   try {
-    read_connect_request(request);
+    read_connect_request(config, request);
   } catch (const http::HttpError& error) {
     response.status = error.get_status();
     response.body = error.what();
@@ -61,18 +65,23 @@ http::HttpResponse validate_request(const http::HttpRequest& request) {
 }  // namespace
 
 void add_livekit_routes(http::Server& server, SignalingDispatcher& dispatcher,
-                        const std::atomic<bool>& is_draining) {
+                        const ConfigSource& get_config, const std::atomic<bool>& is_draining) {
   // A load balancer can repeat the request elsewhere only before the upgrade.
-  const auto check_access = [&is_draining](const http::HttpRequest& request) {
+  const auto check_access = [get_config, &is_draining](const http::HttpRequest& request) {
     if (is_draining) throw http::HttpError(503, "the gateway is about to stop");
-    read_connect_request(request);
+    read_connect_request(*get_config(), request);
   };
-  server.add_route({.pattern = "/rtc(/v1|)/validate"}, validate_request,
-                   http::Execution::kEventLoop);
+  server.add_route(
+      {.pattern = "/rtc(/v1|)/validate"},
+      [get_config](const http::HttpRequest& request) {
+        return validate_request(*get_config(), request);
+      },
+      http::Execution::kEventLoop);
   server.add_websocket_route(
       {.pattern = "/rtc(/v1|)", .check_access = check_access},
-      [&dispatcher](const http::HttpRequest& request, const auto& websocket) {
-        const auto connect = std::make_shared<ConnectRequest>(read_connect_request(request));
+      [get_config, &dispatcher](const http::HttpRequest& request, const auto& websocket) {
+        const auto connect =
+            std::make_shared<ConnectRequest>(read_connect_request(*get_config(), request));
         return dispatcher.accept_websocket(connect->call_name, [connect, websocket] {
           return std::make_unique<LiveKitSignaling>(websocket, std::move(connect->token),
                                                     std::move(connect->join));

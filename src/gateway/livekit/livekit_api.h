@@ -10,6 +10,6 @@ inline constexpr std::string_view kLiveKitPathPrefix = "/rtc";
 
 // Adds the routes to which LiveKit's SDKs connect. Both references outlive the server's threads.
 void add_livekit_routes(http::Server& server, SignalingDispatcher& dispatcher,
-                        const std::atomic<bool>& is_draining);
+                        const ConfigSource& get_config, const std::atomic<bool>& is_draining);
 
 }  // namespace listcast::gateway

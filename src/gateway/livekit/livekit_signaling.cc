@@ -19,6 +19,8 @@ constexpr int kPingTimeoutSeconds = 2;
 // Of a join that has waited inside the gateway. SDKs wait this long for the JoinResponse.
 constexpr Duration kJoinTimeout = 5s;
 constexpr Duration kAnswerApplicationDelay = 50ms;
+// Lets a load balancer see a drain first. Some SDKs rebuild everything after one refused attempt.
+constexpr Duration kMigrationDelay = 1s;
 // Three layers with their retransmissions, of each track.
 constexpr int kMaxStreamNameCount = 2 * kMaxTracksPerMember;
 
@@ -46,7 +48,7 @@ LiveKitSignaling::LiveKitSignaling(std::shared_ptr<http::WebSocket> websocket,
     token_.record.empty() ? add_request(JoinRequest{token_.jwt, kJoinTimeout})
                           : resume_membership();
   } else if (token_.record.empty()) {
-    send_leave(lk::LeaveRequest::RECONNECT, lk::STATE_MISMATCH);
+    end_session(lk::LeaveRequest::RECONNECT, lk::STATE_MISMATCH);
   } else {
     state_ = State::kAwaitingSyncState;
     is_continuing_ = true;
@@ -78,12 +80,17 @@ void LiveKitSignaling::handle_event(TimePoint now, const Event& event) {
 void LiveKitSignaling::handle_tick(TimePoint now) {
   now_ = now;
   if (state_ != State::kJoined || find_roster() == nullptr) return;
+  if (now >= migration_time_) {
+    // Media continues until the client has closed this WebSocket.
+    migration_time_ = kNever;
+    send_leave_request(lk::LeaveRequest::RESUME, lk::MIGRATION);
+  }
   if (now >= answer_confirmation_time_) {
     answer_confirmation_time_ = kNever;
     add_request(AnswerAppliedRequest{});
   }
   data_->handle_tick(now);
-  if (data_->has_failed()) return send_leave(lk::LeaveRequest::RECONNECT, lk::STATE_MISMATCH);
+  if (data_->has_failed()) return end_session(lk::LeaveRequest::RECONNECT, lk::STATE_MISMATCH);
   if (has_answered_) record_stream_names();
 }
 
@@ -106,6 +113,7 @@ void LiveKitSignaling::record_stream_names() {
 void LiveKitSignaling::handle_content(const JoinedEvent& event) {
   gateway_name_ = event.gateways.gateway;
   member_id_ = event.member_id;
+  if (!join_request_.reconnect()) get_owner().find_core()->refuse_repeated_data();
   data_.emplace(*get_owner().find_core(), token_.state.connection_index(), [this](ByteView packet) {
     get_owner().get_media_connection().send_data(now_, packet);
   });
@@ -260,24 +268,18 @@ void LiveKitSignaling::handle_content(const ErrorEvent& event) {
   // Any other first message than a JoinResponse would hide the reason.
   if (state_ == State::kJoining && !join_request_.reconnect()) return close_session();
   if (code == "removed") return handle_removal();
-  if (code == "replaced") return send_leave(lk::LeaveRequest::DISCONNECT, lk::DUPLICATE_IDENTITY);
+  if (code == "replaced") return end_session(lk::LeaveRequest::DISCONNECT, lk::DUPLICATE_IDENTITY);
   if (code == "invalid_record") return request_new_join();
   if (code == "invalid_message" || code == "invalid_sdp" || code == "too_many_tracks") {
     refuse_request({}, lk::RequestResponse::UNCLASSIFIED_ERROR, event.message);
-    return send_leave(lk::LeaveRequest::DISCONNECT, lk::STATE_MISMATCH);
+    return end_session(lk::LeaveRequest::DISCONNECT, lk::STATE_MISMATCH);
   }
-  if (code == "dtls_failed") return send_leave(lk::LeaveRequest::RECONNECT, lk::STATE_MISMATCH);
+  if (code == "dtls_failed") return end_session(lk::LeaveRequest::RECONNECT, lk::STATE_MISMATCH);
   // A member that is alone is isolated in any directory outage, at any gateway.
   if (code == "isolated" && view_.list_participants().empty()) return;
-  if (state_ == State::kJoined && (code == "draining" || code == "isolated")) {
-    // Media continues until the client has closed this WebSocket.
-    lk::LeaveRequest request;
-    request.set_action(lk::LeaveRequest::RESUME);
-    request.set_reason(lk::MIGRATION);
-    return send_response(&lk::SignalResponse::mutable_leave, std::move(request));
-  }
-  // The client then reconnects with its own backoff.
-  if (event.is_fatal) close_session();
+  // The client then resumes, with its own backoff.
+  if (event.is_fatal || code == "isolated") return close_session();
+  if (code == "draining") migration_time_ = now_ + kMigrationDelay;
 }
 
 void LiveKitSignaling::handle_removal() {
@@ -287,23 +289,28 @@ void LiveKitSignaling::handle_removal() {
     case membership::RemovalReason::kExpired:
       return request_new_join();
     case membership::RemovalReason::kCallEnded:
-      return send_leave(lk::LeaveRequest::DISCONNECT, lk::ROOM_DELETED);
+      return end_session(lk::LeaveRequest::DISCONNECT, lk::ROOM_DELETED);
     default:
-      return send_leave(lk::LeaveRequest::DISCONNECT, lk::PARTICIPANT_REMOVED);
+      return end_session(lk::LeaveRequest::DISCONNECT, lk::PARTICIPANT_REMOVED);
   }
 }
 
 // The directory refuses the backend's token if a kick has revoked it.
 void LiveKitSignaling::request_new_join() {
   send_token({token_.jwt});
-  send_leave(lk::LeaveRequest::RECONNECT, lk::STATE_MISMATCH);
+  end_session(lk::LeaveRequest::RECONNECT, lk::STATE_MISMATCH);
 }
 
-void LiveKitSignaling::send_leave(lk::LeaveRequest::Action action, lk::DisconnectReason reason) {
+void LiveKitSignaling::send_leave_request(lk::LeaveRequest::Action action,
+                                          lk::DisconnectReason reason) {
   lk::LeaveRequest request;
   request.set_action(action);
   request.set_reason(reason);
   send_response(&lk::SignalResponse::mutable_leave, std::move(request));
+}
+
+void LiveKitSignaling::end_session(lk::LeaveRequest::Action action, lk::DisconnectReason reason) {
+  send_leave_request(action, reason);
   if (reason == lk::STATE_MISMATCH && action == lk::LeaveRequest::DISCONNECT)
     add_request(LeaveRequest{});
   close_session();
@@ -323,6 +330,32 @@ void LiveKitSignaling::handle_content(const SpeakersEvent& event) {
 void LiveKitSignaling::handle_content(const QualityEvent& event) {
   if (state_ == State::kJoined)
     send_response(&lk::SignalResponse::mutable_connection_quality, describe_quality(event));
+}
+
+void LiveKitSignaling::handle_content(const LayerDemandEvent& event) {
+  for (const PublicationDemand& demand : event.publications)
+    send_layer_demand(livekit::format_track_sid(member_id_, demand.label), demand.needed_layers);
+}
+
+void LiveKitSignaling::send_layer_demand(const std::string& sid,
+                                         const std::vector<bool>& needed_layers) {
+  const auto& tracks = publications_.list_tracks();
+  const auto track =
+      std::ranges::find(tracks, sid, [](const auto& entry) { return entry.info.sid(); });
+  if (track == tracks.end() || track->info.type() != lk::VIDEO || needed_layers.empty()) return;
+  lk::SubscribedQualityUpdate update;
+  update.set_track_sid(sid);
+  // SDKs differ in the quality that they give to the highest of fewer than three layers.
+  for (const lk::VideoQuality quality : {lk::LOW, lk::MEDIUM, lk::HIGH}) {
+    lk::SubscribedQuality& entry = *update.add_subscribed_qualities();
+    entry.set_quality(quality);
+    entry.set_enabled(needed_layers[std::min<size_t>(quality, needed_layers.size() - 1)]);
+  }
+  lk::SubscribedCodec& codec = *update.add_subscribed_codecs();
+  const std::string& mime_type = track->info.mime_type();
+  codec.set_codec(mime_type.substr(mime_type.find('/') + 1));
+  *codec.mutable_qualities() = update.subscribed_qualities();
+  send_response(&lk::SignalResponse::mutable_subscribed_quality_update, std::move(update));
 }
 
 void LiveKitSignaling::handle_content(const MessagesEvent& event) {

@@ -47,6 +47,7 @@ class LiveKitSignaling final : public SignalingSession {
   void handle_content(const ErrorEvent& event);
   void handle_content(const SpeakersEvent& event);
   void handle_content(const QualityEvent& event);
+  void handle_content(const LayerDemandEvent& event);
   void handle_content(const MessagesEvent& event);
   void handle_content(const RequestResultEvent& event);
   void handle_content(const ConnectedEvent& event);
@@ -62,6 +63,7 @@ class LiveKitSignaling final : public SignalingSession {
   void enforce_moderation(const membership::Member& member);
   void submit_state();
   lk::ParticipantInfo describe_own_tracks() const;
+  void send_layer_demand(const std::string& sid, const std::vector<bool>& needed_layers);
   void refresh_token();
   void send_token(const livekit::AccessToken& token);
   void record_stream_names();
@@ -69,7 +71,8 @@ class LiveKitSignaling final : public SignalingSession {
   void request_new_join();
   void refuse_request(lk::RequestResponse response, lk::RequestResponse::Reason reason,
                       const std::string& message);
-  void send_leave(lk::LeaveRequest::Action action, lk::DisconnectReason reason);
+  void send_leave_request(lk::LeaveRequest::Action action, lk::DisconnectReason reason);
+  void end_session(lk::LeaveRequest::Action action, lk::DisconnectReason reason);
   void close_session();
   // Sends `content` as the field of a SignalResponse that `get_field` returns.
   template <typename Content>
@@ -99,6 +102,8 @@ class LiveKitSignaling final : public SignalingSession {
   uint32_t offer_id_ = 0;
   // When the client has presumably applied the last answer. It does not say.
   TimePoint answer_confirmation_time_ = kNever;
+  // When a drain asks the client to move.
+  TimePoint migration_time_ = kNever;
   bool has_answered_ = false;
   // The client allows only some subscribers, which no gateway can enforce. Nobody gets its tracks.
   bool restricts_subscribers_ = false;

@@ -104,6 +104,9 @@ void LiveKitSignaling::handle_sync_state(const lk::SyncState& state) {
   if (!is_continuing_) return;
   previous_answer_ = state.answer().sdp();
   publications_.restore_tracks(now_, state);
+  // This gateway starts with all layers, and the earlier one may have paused some.
+  for (const LiveKitPublications::Track& track : publications_.list_tracks())
+    send_layer_demand(track.info.sid(), {true});
   subscriptions_.restore_subscriptions(state);
   data_->restore_channels(state);
 }

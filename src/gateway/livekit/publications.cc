@@ -157,9 +157,10 @@ void LiveKitPublications::complete_offer(TimePoint now, OfferRequest& request) {
     if (track.mid.empty()) continue;
     webrtc::MediaSection& section = *find_section(track);
     // The answer names only the first format.
-    std::ranges::stable_partition(section.formats, [&](const webrtc::PayloadFormat& format) {
-      return format_mime_type(format.codec->kind, format.codec->name) == track.info.mime_type();
-    });
+    std::stable_partition(
+        section.formats.begin(), section.formats.end(), [&](const webrtc::PayloadFormat& format) {
+          return format_mime_type(format.codec->kind, format.codec->name) == track.info.mime_type();
+        });
     const size_t index = request.publications.size();
     request.publications[track.mid] = {track.label, section.formats.front().codec,
                                        section.get_layer_count(), index};

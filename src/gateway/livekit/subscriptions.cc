@@ -120,10 +120,9 @@ void LiveKitSubscriptions::complete_offer(OfferRequest& request) {
   }
   answered_mids_ = request.subscriptions;
   // An offer can cross a requirement, whose sections then come with the next one.
-  const SectionCounts expected_counts = section_counts_.value_or(counts);
-  section_counts_ = {std::max(counts[0], expected_counts[0]),
-                     std::max(counts[1], expected_counts[1])};
-  awaits_offer_ = counts != section_counts_;
+  awaits_offer_ =
+      awaits_offer_ && (counts[0] < section_counts_->at(0) || counts[1] < section_counts_->at(1));
+  if (!awaits_offer_) section_counts_ = counts;
 }
 
 std::optional<lk::MediaSectionsRequirement> LiveKitSubscriptions::take_requirement() {

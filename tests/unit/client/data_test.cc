@@ -106,6 +106,21 @@ TEST_P(DataTest, ResumedReceiverGetsWhatItsPredecessorHasNotConfirmed) {
   expect_confirmations(participants_[0], 60);
 }
 
+TEST_P(DataTest, ReceiverThatRefusesRepetitionsHasThemReported) {
+  start_members(3);
+  send_series(participants_[0], 0, 1);
+  participants_[1].port.is_stopped = true;
+  Participant& resumed = add_participant(0);
+  resumed.core.resume(now(), participants_[1].core.export_state(), 1);
+  resumed.core.refuse_repeated_data();
+  run_for(2s);
+  EXPECT_THAT(resumed.data_messages, IsEmpty());
+  EXPECT_THAT(participants_[0].data_results.at(0).unconfirmed_recipients, ElementsAre("member 1"));
+  for (const size_t index : {0, 2}) send_text(participants_[index], "later");
+  run_for(1s);
+  EXPECT_THAT(resumed.data_messages, SizeIs(2));
+}
+
 TEST_P(DataTest, ResumedSenderContinuesWithHigherIds) {
   start_members(2);
   send_series(participants_[0], 0, 5);

@@ -1,0 +1,1 @@
+listcast_add_unit_test(livekit listcast_livekit)
