@@ -15,9 +15,9 @@ constexpr int kMaxDatagramSize = 1200;
 constexpr int64_t kSecondsPerDay = 86400;
 // In the order of preference.
 constexpr const char* kSrtpProfiles = "SRTP_AEAD_AES_128_GCM:SRTP_AES128_CM_SHA1_80";
-// In the order of preference, which overrides the client's. RFC 8827 requires P-256, and
-// OpenSSL 3.0 takes over ten times as long for the last two.
-constexpr const char* kKeyExchangeGroups = "P-256:X25519:P-384:P-521";
+// In the order of preference, which overrides the client's. RFC 8827 requires P-256. With it,
+// OpenSSL 3.0 takes a seventh longer for a handshake, and with the last two several times as long.
+constexpr const char* kKeyExchangeGroups = "X25519:P-256:P-384:P-521";
 // OpenSSL's default of a second would be most of the time to the first picture.
 constexpr unsigned kInitialTimeoutUs = 200'000;
 constexpr unsigned kMaxTimeoutUs = 3'000'000;
@@ -108,8 +108,10 @@ DtlsContext::DtlsContext() : context_(SSL_CTX_new(DTLS_method()), SSL_CTX_free) 
                                    SSL_OP_CIPHER_SERVER_PREFERENCE);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   // The offer's fingerprint authenticates the certificate, after the handshake.
-  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT,
-                     [](int, X509_STORE_CTX*) { return 1; });
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_cert_verify_callback(
+      context, [](X509_STORE_CTX*, void*) { return 1; }, nullptr);
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
   fingerprint_ = compute_fingerprint(certificate);
 }
 
