@@ -62,9 +62,13 @@ void OutgoingPacket::set_transport_sequence(uint16_t transport_sequence) {
 
 void OutgoingPacket::write_datagram(uint8_t* output, uint8_t padding_size) const {
   const size_t size = get_size();
-  ByteWriter writer({output, size});
-  writer.write_bytes(ByteView(head_).first(head_size_));
-  writer.write_bytes(body_);
+  // For a variable size, the compiler chooses a string instruction, which is slow for few bytes.
+  if (head_size_ <= kUsualHeadSize && size >= kUsualHeadSize) {
+    std::memcpy(output, head_.data(), kUsualHeadSize);
+  } else {
+    std::memcpy(output, head_.data(), head_size_);
+  }
+  ByteWriter({output + head_size_, body_.size()}).write_bytes(body_);
   if (padding_size == 0) return;
   output[0] |= rtp::kPaddingBit;
   *std::fill_n(output + size, padding_size - 1, 0) = padding_size;

@@ -45,7 +45,7 @@ class alignas(64) OutgoingPacket {
   void write_datagram(uint8_t* output, uint8_t padding_size = 0) const;
   Bytes copy_datagram() const;
   // These start loading a part of the packet into the cache.
-  void prefetch_header() const { prefetch_memory(this, kUsualObjectSize); }
+  void prefetch_header() const { prefetch_memory(this, sizeof(*this) - sizeof(head_)); }
   void prefetch_body() const { prefetch_memory(body_.data(), body_.size()); }
   void prefetch_reference_count() const { storage_.prefetch_bytes(0); }
   // Changes the form to kSrtp.
@@ -66,8 +66,7 @@ class alignas(64) OutgoingPacket {
   bool needs_ciphertext = false;
 
  private:
-  // Up to the end of a usual header.
-  static constexpr size_t kUsualObjectSize = 80;
+  static constexpr size_t kUsualHeadSize = 32;
 
   friend void intrusive_ptr_add_ref(OutgoingPacket* packet) { ++packet->reference_count_; }
   friend void intrusive_ptr_release(OutgoingPacket* packet) {

@@ -45,6 +45,10 @@ void SrtpSession::prefetch_outbound_key() const {
   backend_->prefetch_outbound_key();
 }
 
+void SrtpSession::prefetch_outbound_stream(uint32_t ssrc) const {
+  backend_->prefetch_outbound_stream(ssrc);
+}
+
 void SrtpSession::remove_outbound_stream(uint32_t ssrc) {
   backend_->remove_outbound_stream(ssrc);
 }

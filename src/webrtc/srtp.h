@@ -54,8 +54,9 @@ class SrtpSession {
   // Both return the new size, or 0 for a packet that is malformed, forged or repeated.
   size_t protect_packet(uint8_t* packet, size_t size);
   size_t unprotect_packet(MutableBytes packet);
-  // Starts loading the key of outbound RTP into the cache.
+  // Both start loading state of outbound RTP into the cache.
   void prefetch_outbound_key() const;
+  void prefetch_outbound_stream(uint32_t ssrc) const;
   // `ssrc` must not be used again.
   void remove_outbound_stream(uint32_t ssrc);
   // Makes room for new SSRCs. A removed one loses its replay protection, so this does nothing while

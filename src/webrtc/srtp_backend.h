@@ -12,6 +12,7 @@ class SrtpBackend {
   virtual size_t protect_packet(uint8_t* packet, size_t size) = 0;
   virtual size_t unprotect_packet(MutableBytes packet) = 0;
   virtual void prefetch_outbound_key() const {}
+  virtual void prefetch_outbound_stream(uint32_t /*ssrc*/) const {}
   virtual void remove_outbound_stream(uint32_t ssrc) = 0;
   virtual void remove_inbound_stream(uint32_t ssrc) = 0;
 };

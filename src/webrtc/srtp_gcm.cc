@@ -118,6 +118,7 @@ class GcmBackend final : public SrtpBackend {
   }
 
   void prefetch_outbound_key() const override { outbound_rtp_key_.prefetch_key(); }
+  void prefetch_outbound_stream(uint32_t ssrc) const override { outbound_windows_.prefetch(ssrc); }
   void remove_outbound_stream(uint32_t ssrc) override { outbound_windows_.erase(ssrc); }
 
   void remove_inbound_stream(uint32_t ssrc) override {
