@@ -27,6 +27,10 @@ LINKS = {
     "loss_10": (0.1, math.inf),
     "limited": (0, 1.2e6),
 }
+# The page's own room would receive only the layers that its hidden tiles need.
+CREATE_ROOM_SCRIPT = """
+    window.testRoom = new room.constructor();
+    testRoom.on("trackSubscribed", (track) => track.kind === "audio" && track.attach());"""
 # The squares need the encoder's whole bit rate.
 PUBLISH_VIDEO_SCRIPT = """
     const canvas = Object.assign(document.createElement("canvas"), { width: 640, height: 360 });
@@ -52,7 +56,9 @@ def read_statistics(page: HomePage) -> list[dict[str, Any]]:
 def test_call_quality(call: HomeCall, pair: str, link: str) -> None:  # noqa: F811
     browser, codec = pair.split("_")
     call.start_ffmpeg("cat")
-    receiver = call.join_call("dan", browser)
+    receiver = call.open_page("dan", browser)
+    receiver.run_script(CREATE_ROOM_SCRIPT)
+    call.connect_page(receiver, "dan")
     for sender in VIDEO_SENDERS:
         call.join_call(sender).run_script(PUBLISH_VIDEO_SCRIPT, codec)
         receiver.wait_for_media(sender, "camera")
