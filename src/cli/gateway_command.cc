@@ -1,20 +1,31 @@
 #include <CLI/App.hpp>
+#include <regex>
 
 #include "cli/node_runner.h"
+#include "cli/tls_file_options.h"
 #include "gateway/gateway_node.h"
 
 namespace listcast::cli {
 namespace {
 
+// RFC 7065. A browser refuses to create any connection with an invalid URL.
+std::string check_turn_url(const std::string& url) {
+  static const std::regex kPattern(
+      R"(turns?:([\w.-]+|\[[\da-fA-F:.]+\])(:[1-9]\d{0,4})?(\?transport=(udp|tcp))?)");
+  if (std::regex_match(url, kPattern)) return "";
+  return "\"" + url + "\" is not a TURN URL such as turns:turn.example.com:443?transport=tcp";
+}
+
 class GatewayCommand final : public Command {
  public:
   void add_options(CLI::App& app) override {
     node_options_.add_options(app);
-    auto* certificate = app.add_option("--tls-certificate", certificate_file_,
-                                       "Serve HTTPS with this PEM certificate chain");
-    auto* key = app.add_option("--tls-key", key_file_, "The certificate's PEM private key");
-    certificate->envname("LISTCAST_TLS_CERTIFICATE")->check(CLI::ExistingFile)->needs(key);
-    key->envname("LISTCAST_TLS_KEY")->check(CLI::ExistingFile)->needs(certificate);
+    tls_.add_options(app, "Serve HTTPS with this PEM certificate chain");
+    app.add_option("--turn-url", options_.turn_urls, "A server that `listcast turn` runs")
+        ->type_name("URL")
+        ->delimiter(',')
+        ->envname("LISTCAST_TURN_URLS")
+        ->check(check_turn_url);
     app.add_option("--threads", options_.thread_count,
                    "The media threads (default: one for each CPU that the process may use)")
         ->check(CLI::Range(1, 256));
@@ -35,7 +46,7 @@ class GatewayCommand final : public Command {
   bool is_node() const override { return true; }
 
   ExitCode run_command() override {
-    if (!certificate_file_.empty()) options_.tls = {certificate_file_, key_file_};
+    options_.tls = tls_.get_options();
     node_options_.run_node([this](const node::NodeOptions& node_options) {
       options_.node = node_options;
       gateway::run_gateway(options_);
@@ -46,8 +57,7 @@ class GatewayCommand final : public Command {
  private:
   RegistrationOptions node_options_{/*is_gateway=*/true};
   gateway::GatewayOptions options_;
-  std::string certificate_file_;
-  std::string key_file_;
+  TlsFileOptions tls_;
 };
 
 const Registration<GatewayCommand> kGateway("gateway", "Run one gateway, which serves browsers");

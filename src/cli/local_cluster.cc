@@ -9,17 +9,21 @@
 #include "cli/directory_init.h"
 #include "cli/state_directory.h"
 #include "cli/table.h"
+#include "cluster/address_allocator.h"
 #include "cluster/cluster_file.h"
 #include "cluster/keys_file.h"
 #include "cluster/reload.h"
 #include "gateway/gateway_config.h"
 #include "io/clock.h"
+#include "node/turn_server.h"
 
 namespace listcast::cli {
 namespace {
 
 // How long all nodes together may take to exit after SIGINT, before they are killed.
 constexpr Duration kStopTimeout = 5s;
+// No valid node name.
+constexpr const char* kTurnProcessName = "_turn";
 
 std::string read_last_line(const std::filesystem::path& path) {
   std::ifstream file(path);
@@ -64,8 +68,10 @@ void LocalCluster::apply_cluster_file() {
   config_ = std::move(config);
   const std::vector<NodeSummary> nodes = list_nodes(config_);
   for (auto& [name, process] : processes_) {
-    process.send_signal(cluster::find_node(nodes, name) != nullptr ? SIGHUP : SIGTERM);
+    const bool is_kept = name == kTurnProcessName || cluster::find_node(nodes, name) != nullptr;
+    process.send_signal(is_kept ? SIGHUP : SIGTERM);
   }
+  if (options_.runs_turn_server && !processes_.contains(kTurnProcessName)) start_turn_server();
   for (const NodeSummary& node : nodes) {
     if (!processes_.contains(node.name)) start_node(node);
   }
@@ -103,6 +109,7 @@ std::optional<std::string> LocalCluster::find_unready_node() {
     const NodeSummary& node = nodes[ready_count_];
     if (!make_admin_client(node.admin_address, "").is_ready()) return node.name;
   }
+  if (turn_address_ && !node::is_turn_server_listening(*turn_address_)) return kTurnProcessName;
   return std::nullopt;
 }
 
@@ -110,12 +117,41 @@ std::filesystem::path LocalCluster::get_log_file(const std::string& node_name) c
   return get_node_log_file(state_directory_, node_name);
 }
 
+io::SpawnOptions LocalCluster::describe_process(const std::string& command,
+                                                const std::string& name) const {
+  return {.arguments = {io::get_executable_path(), command, "--cluster",
+                        state_directory_ / kClusterFileName, "--keys",
+                        state_directory_ / kKeysFileName},
+          .log_file = get_log_file(name)};
+}
+
+void LocalCluster::start_turn_server() {
+  if (config_.gateways.empty()) throw cluster::ConfigError("--turn needs a cluster with a gateway");
+  if (!turn_address_) {
+    const SocketAddress host = config_.gateways.front().media_address.get_listen_address();
+    const cluster::AddressAllocator allocate_address = cluster::make_free_port_allocator(host);
+    // The nodes have not bound their ports yet.
+    do {
+      turn_address_ = allocate_address({}).advertised;
+    } while (std::ranges::any_of(cluster::list_ports(config_), [&](const auto& port) {
+      return port.address.get_listen_address().port == turn_address_->port;
+    }));
+  }
+  io::SpawnOptions options = describe_process("turn", kTurnProcessName);
+  options.arguments.insert(options.arguments.end(),
+                           {"--listen", turn_address_->to_string(), "--runtime-directory",
+                            get_node_data_directory(state_directory_, kTurnProcessName)});
+  processes_.emplace(kTurnProcessName, options);
+}
+
 void LocalCluster::start_node(const NodeSummary& node) {
-  io::SpawnOptions options{.arguments = {io::get_executable_path(), node.kind, "--name", node.name,
-                                         "--cluster", state_directory_ / kClusterFileName, "--keys",
-                                         state_directory_ / kKeysFileName},
-                           .log_file = get_log_file(node.name)};
+  io::SpawnOptions options = describe_process(node.kind, node.name);
+  options.arguments.insert(options.arguments.begin() + 2, {"--name", node.name});
   if (node.kind == "gateway") {
+    if (turn_address_) {
+      options.arguments.push_back(
+          fmt::format("--turn-url=turn:{}?transport=tcp", turn_address_->to_string()));
+    }
     if (gateway::is_local_gateway(get_node(config_.gateways, node.kind, node.name))) {
       options.arguments.emplace_back("--issue-tokens");
     }

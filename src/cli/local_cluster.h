@@ -13,6 +13,7 @@ namespace listcast::cli {
 struct LocalOptions {
   // Where the directory nodes post LiveKit's events, or empty.
   std::string livekit_webhook_url;
+  bool runs_turn_server = false;
 };
 
 // One process per node of the cluster file in a state directory. The destructor stops them all.
@@ -38,12 +39,15 @@ class LocalCluster {
   std::filesystem::path get_log_file(const std::string& node_name) const;
 
  private:
+  io::SpawnOptions describe_process(const std::string& command, const std::string& name) const;
   void start_node(const NodeSummary& node);
+  void start_turn_server();
 
   std::filesystem::path state_directory_;
   const LocalOptions options_;
   cluster::ClusterConfig config_;
   std::map<std::string, io::ChildProcess> processes_;
+  std::optional<SocketAddress> turn_address_;
   size_t ready_count_ = 0;
   bool is_directory_initialized_ = false;
 };

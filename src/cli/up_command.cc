@@ -97,6 +97,7 @@ class UpCommand final : public Command {
     app.add_option("--livekit-webhook", local_options_.livekit_webhook_url,
                    "Post LiveKit's webhook events to this URL")
         ->type_name("URL");
+    app.add_flag("--turn", local_options_.runs_turn_server, "Also run coturn for the gateways");
     options_.add_json_option(app);
     app.footer(
         "SIGINT and SIGTERM stop the cluster. SIGHUP applies changes to its cluster and keys "

@@ -168,7 +168,14 @@ void BrowserSession::handle_joined() {
   set_state(State::kActive);
   send_event(JoinedEvent{core.get_call_name(), core.get_identity(),
                          core.get_member_id().value_or(0), core.get_roster().call_id,
-                         core.get_roster().version, describe_gateways()});
+                         core.get_roster().version, describe_gateways(), issue_turn_access()});
+}
+
+std::optional<TurnAccess> BrowserSession::issue_turn_access() const {
+  const client::ClientCore& core = client_->core;
+  const std::string user =
+      fmt::format("{:016x}-{}", core.get_roster().call_id, core.get_member_id().value_or(0));
+  return gateway::issue_turn_access(*resources_.config, user, resources_.host.get_wall_time());
 }
 
 GatewaysEvent BrowserSession::describe_gateways() const {
@@ -189,7 +196,8 @@ void BrowserSession::handle_state(const std::string& state) {
 void BrowserSession::send_record(const std::string& state) {
   const ResumptionRecord record{record_expiry_, get_incarnation(client_->core), state};
   send_event(ResumptionEvent{
-      seal_record(resources_.config->keys.gateway.front(), record, resources_.random)});
+      seal_record(resources_.config->keys.gateway.front(), record, resources_.random),
+      issue_turn_access()});
 }
 
 void BrowserSession::send_error(const SignalingError& error, std::string_view request_type,

@@ -120,6 +120,7 @@ class BrowserSession final : MediaConnection::Handler,
   bool is_authorized() const { return state_ == State::kStandby || state_ == State::kActive; }
   void set_state(State state);
   GatewaysEvent describe_gateways() const;
+  std::optional<TurnAccess> issue_turn_access() const;
   void send_heartbeat();
   void send_record(const std::string& state);
   void close_session();

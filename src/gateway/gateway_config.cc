@@ -8,12 +8,15 @@
 #include "cluster/find_node.h"
 #include "cluster/key_roles.h"
 #include "cluster/keys_file.h"
+#include "gateway/gateway_node.h"
 
 namespace listcast::gateway {
 
-std::shared_ptr<const GatewayConfig> load_gateway_config(const node::NodeOptions& options,
-                                                         bool issues_tokens) {
+std::shared_ptr<const GatewayConfig> load_gateway_config(const GatewayOptions& gateway_options) {
+  const node::NodeOptions& options = gateway_options.node;
+  const bool issues_tokens = gateway_options.issues_tokens;
   auto config = std::make_shared<GatewayConfig>();
+  config->turn_urls = gateway_options.turn_urls;
   config->topology = std::make_shared<topology::Topology>(options.config_source->load_config());
   const cluster::ClusterKeys keys = cluster::load_cluster_keys(options.keys_file);
   cluster::require_keys(keys, cluster::KeyRole::kGateway);

@@ -47,7 +47,7 @@ class GatewayNode {
  public:
   GatewayNode(const GatewayOptions& options, size_t thread_count)
       : options_(options),
-        config_(load_gateway_config(options.node, options.issues_tokens)),
+        config_(load_gateway_config(options)),
         max_connection_count_(
             options.max_connection_count.value_or(kDefaultConnectionCountPerThread * thread_count)),
         threads_({config_, max_connection_count_, io::read_clock_id()}, thread_count),
@@ -232,7 +232,7 @@ class GatewayNode {
 
   void reload_config() {
     admin_server_.run_reload([this] {
-      auto config = load_gateway_config(options_.node, options_.issues_tokens);
+      auto config = load_gateway_config(options_);
       cluster::check_reload(config_->topology->get_config(), config->topology->get_config());
       cluster::check_start_settings(config_->topology->get_config(), config->topology->get_config(),
                                     get_node().name);

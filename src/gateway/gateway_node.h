@@ -20,6 +20,8 @@ struct GatewayOptions {
   size_t max_tunnel_count = 200;
   // Gives a token to anybody who asks, which is allowed only on loopback.
   bool issues_tokens = false;
+  // Of servers that `listcast turn` runs.
+  std::vector<std::string> turn_urls;
 };
 
 // Runs until SIGINT, or until a drain has ended. Throws cluster::ConfigError, or

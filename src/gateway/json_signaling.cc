@@ -126,7 +126,13 @@ json describe(const AnswerEvent& event) {
 }
 
 json describe(const ResumptionEvent& event) {
-  return {{"type", "resumption"}, {"record", event.record}};
+  json message = {{"type", "resumption"}, {"record", event.record}};
+  if (event.turn) {
+    message["ice_servers"].push_back({{"urls", event.turn->urls},
+                                      {"username", event.turn->credentials.username},
+                                      {"credential", event.turn->credentials.password}});
+  }
+  return message;
 }
 
 json describe(const ErrorEvent& event) {

@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "cluster/cluster_config.h"
+#include "gateway/turn_access.h"
 #include "listcast/types.h"
 
 namespace listcast::gateway {
@@ -28,6 +29,7 @@ struct JoinedEvent {
   uint64_t call_id = 0;
   uint64_t roster_version = 0;
   GatewaysEvent gateways;
+  std::optional<TurnAccess> turn;
 };
 
 // The call prefers another gateway of this site. The WebSocket closes after it.
@@ -61,9 +63,10 @@ struct AnswerEvent {
   const OfferRequest& offer;
 };
 
-// Replaces the record for a ResumeRequest.
+// Replaces the record for a ResumeRequest, and the TURN credentials.
 struct ResumptionEvent {
   std::string record;
+  std::optional<TurnAccess> turn;
 };
 
 // A browser leaves a gateway that is kBad for one that is kGood.

@@ -26,13 +26,14 @@ from harness.local_cluster import BUILD_DIRECTORY, TIMEOUT_SECONDS, Cluster, wai
 # Five nodes hold three replicas per shard, so each node lacks some shards.
 NODES = [f"site-{index}-directory-0" for index in range(5)]
 FULL_SECRET = "full-" + "f" * 32
+FULL_SCOPES = ["read", "kick", "end", "moderate", "manage"]
 READ_SECRET = "read-" + "r" * 32
 
 
-def create_certificate(directory: Path, hosts: list[str]) -> None:
+def create_certificate(directory: Path, hosts: list[str], key_type: str = "ed25519") -> None:
     names = ",".join(f"IP:{host}" for host in hosts)
     subprocess.run(
-        ["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=test",
+        ["openssl", "req", "-x509", "-newkey", key_type, "-nodes", "-subj", "/CN=test",
          "-addext", f"subjectAltName={names}", "-keyout", "key.pem", "-out", "certificate.pem"],
         cwd=directory, check=True, capture_output=True,
     )
@@ -109,7 +110,7 @@ class Deployment:
             certificate_file = "certificate.pem"
             key_file = "key.pem"
             credentials = [
-              {{name = "moderation", secret = "{FULL_SECRET}", scopes = ["read", "kick", "end"]}},
+              {{name = "moderation", secret = "{FULL_SECRET}", scopes = {FULL_SCOPES}}},
               {{name = "reports", secret = "{READ_SECRET}", scopes = ["read"]}},
             ]
         """ + self.receiver.format_table()))
@@ -121,13 +122,14 @@ class Deployment:
         self.cluster.wait_until_ready(*self.cluster.processes)
 
     def send_request(
-        self, method: str, path: str, secret: Optional[str] = FULL_SECRET, node: str = NODES[0]
+        self, method: str, path: str, secret: Optional[str] = FULL_SECRET, node: str = NODES[0],
+        body: Optional[str] = None,
     ) -> tuple[int, Any]:
         context = ssl.create_default_context(cafile=self.cluster.directory / "certificate.pem")
         connection = http.client.HTTPSConnection(
             self.hosts[node], self.port, timeout=TIMEOUT_SECONDS, context=context
         )
-        connection.request(method, path, headers={"Authorization": f"Bearer {secret}"})
+        connection.request(method, path, body, headers={"Authorization": f"Bearer {secret}"})
         with connection.getresponse() as response:
             return response.status, json.load(response)
 
@@ -185,6 +187,30 @@ def test_one_node_serves_every_shard_while_another_is_paused(
         deployment.cluster.stop_node(node, signal.SIGKILL)
     status, body = deployment.send_request("GET", "/v1/calls")
     assert status == 503 and "no majority" in body["error"]
+
+
+def test_room_state_needs_its_scopes_and_reaches_the_members(
+    deployment: Deployment, context: listcast.Context
+) -> None:
+    requests = {
+        "/v1/create-call?call=a": {"max_members": 1},
+        "/v1/update-call?call=a": {"metadata": "büdget"},
+        "/v1/update-member?call=a&identity=ann": {"mute": ["microphone"], "name": "Ann"},
+    }
+    for path, fields in requests.items():
+        if "member" in path:
+            client = deployment.join_call(context, "a", "ann")
+        body = json.dumps(fields)
+        assert deployment.send_request("POST", path, READ_SECRET, body=body)[0] == 403
+        assert deployment.send_request("POST", path, body='{"mutes": []}')[0] == 400
+        status, roster = deployment.send_request("POST", path, body=body)
+        assert status == 200
+    assert (roster["metadata"], roster["members"][0]["muted"]) == ("büdget", ["microphone"])
+    while (event := client.read_event(listcast.Roster, timeout=2)).version < roster["version"]:
+        pass
+    assert event.metadata == "büdget"
+    with pytest.raises(listcast.ListcastError, match="full"):
+        deployment.join_call(context, "a", "bob")
 
 
 def test_list_is_current_beside_a_lagging_replica(

@@ -73,6 +73,7 @@ export class GatewayConnection {
     candidates: Candidates,
     private firstMessage: BrowserMessage,
     private readonly host: GatewayConnectionHost,
+    turnServers: RTCIceServer[],
   ) {
     this.url = candidates.urls[0] ?? "";
     this.race = new SocketRace(candidates, {
@@ -85,7 +86,7 @@ export class GatewayConnection {
       },
     });
     try {
-      this.media = new MediaConnection(host);
+      this.media = new MediaConnection(host, turnServers);
     } catch (error) {
       this.negotiation = "closed";
       this.race.close();

@@ -97,6 +97,9 @@ export class GatewaySession {
   // The wall times of the latest heartbeat intervals, the oldest first.
   private intervalTimes: number[] = [];
   private attemptCount = 0;
+  private turnServers: RTCIceServer[] = [];
+  // Each connection would otherwise occupy a port of a TURN server, which few browsers need.
+  private needsTurn = false;
   // What the active connection has received before the first record.
   private earlyMessages: GatewayMessage[] = [];
   // What the active connection has announced before the error that ends its join.
@@ -266,6 +269,7 @@ export class GatewaySession {
     if (action === "use_standby") {
       active.reportFailure("media_unreachable", "no media arrives, while another connection works");
     } else if (action === "replace_standby") {
+      this.needsTurn = true;
       if (standby) this.gateways.addFailure(standby.url);
       this.targetUrl = undefined;
       this.closeStandby();
@@ -376,7 +380,8 @@ export class GatewaySession {
     request: BrowserMessage,
   ): GatewayConnection | ListcastError {
     try {
-      return new GatewayConnection(candidates, request, this.connectionHost);
+      const turnServers = this.needsTurn ? this.turnServers : [];
+      return new GatewayConnection(candidates, request, this.connectionHost, turnServers);
     } catch (error) {
       const [url = ""] = candidates.urls;
       this.gateways.demoteGateway(url);
@@ -405,6 +410,7 @@ export class GatewaySession {
       this.openConnections();
     } else if (message.type === "resumption") {
       this.adoptRecord(message.record);
+      this.turnServers = message.ice_servers ?? [];
       for (const early of this.earlyMessages.splice(0)) this.handleMessage(connection, early);
     } else if (!this.record && message.type === "gateways") {
       this.announcement = message;
@@ -483,6 +489,7 @@ export class GatewaySession {
   private handleFailure(connection: GatewayConnection, error: ListcastError): void {
     if (GATEWAY_CODES.includes(error.code)) this.gateways.demoteGateway(connection.url);
     else this.gateways.addFailure(connection.url);
+    this.needsTurn ||= error.code === "media_unreachable" && !connection.liveness.isEstablished;
     const { url, retryDelayMs } = connection;
     if (retryDelayMs !== undefined) {
       this.gateways.postponeGateway(url, retryDelayMs, connection === this.active || this.isUrgent());

@@ -127,8 +127,13 @@ export class MediaConnection {
   // By the id of the statistics object.
   private byteCounts = new Map<string, { received: number; sent: number }>();
 
-  constructor(private readonly host: MediaConnectionHost) {
-    const configuration = host.options.rtcConfiguration;
+  constructor(
+    private readonly host: MediaConnectionHost,
+    turnServers: RTCIceServer[] = [],
+  ) {
+    const configuration = { ...host.options.rtcConfiguration };
+    if (turnServers.length > 0)
+      configuration.iceServers = [...(configuration.iceServers ?? []), ...turnServers];
     this.peerConnection = new RTCPeerConnection({ ...configuration, bundlePolicy: "max-bundle" });
     // These sections never end, so the first can carry the bundled transport. They also keep every
     // payload type from being unique to one track, to which Firefox would give any packet of that

@@ -154,7 +154,7 @@ export type GatewayMessage =
   | { type: "receipts"; receipts: Receipt[] }
   | ({ type: "data" } & IncomingData)
   | ({ type: "data_result" } & DataResult)
-  | { type: "resumption"; record: string }
+  | { type: "resumption"; record: string; ice_servers?: RTCIceServer[] }
   | { type: "error"; code: string; message: string; fatal: boolean; request?: string; retry_after_ms?: number };
 
 export interface JoinParameters {

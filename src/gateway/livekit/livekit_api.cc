@@ -62,6 +62,16 @@ http::HttpResponse validate_request(const GatewayConfig& config, const http::Htt
   return response;
 }
 
+// A ReconnectResponse replaces the client's servers, and precedes the resumption.
+std::optional<TurnAccess> renew_turn_access(const GatewayConfig& config,
+                                            const ConnectRequest& request) {
+  if (config.turn_urls.empty() || !request.join.reconnect()) return std::nullopt;
+  const WallTime now = io::read_wall_clock();
+  const auto record = open_record(config.keys.gateway, now, request.token.record);
+  if (!record) return std::nullopt;
+  return issue_turn_access(config, std::to_string(std::hash<std::string>()(record->state)), now);
+}
+
 }  // namespace
 
 void add_livekit_routes(http::Server& server, SignalingDispatcher& dispatcher,
@@ -82,9 +92,10 @@ void add_livekit_routes(http::Server& server, SignalingDispatcher& dispatcher,
       [get_config, &dispatcher](const http::HttpRequest& request, const auto& websocket) {
         const auto connect =
             std::make_shared<ConnectRequest>(read_connect_request(*get_config(), request));
-        return dispatcher.accept_websocket(connect->call_name, [connect, websocket] {
+        const std::optional<TurnAccess> turn = renew_turn_access(*get_config(), *connect);
+        return dispatcher.accept_websocket(connect->call_name, [connect, websocket, turn] {
           return std::make_unique<LiveKitSignaling>(websocket, std::move(connect->token),
-                                                    std::move(connect->join));
+                                                    std::move(connect->join), turn);
         });
       });
 }

@@ -32,10 +32,19 @@ lk::ServerInfo describe_server(const std::string& gateway_name) {
   return info;
 }
 
+lk::ICEServer describe_turn_server(const TurnAccess& access) {
+  lk::ICEServer server;
+  server.mutable_urls()->Assign(access.urls.begin(), access.urls.end());
+  server.set_username(access.credentials.username);
+  server.set_credential(access.credentials.password);
+  return server;
+}
+
 }  // namespace
 
 LiveKitSignaling::LiveKitSignaling(std::shared_ptr<http::WebSocket> websocket,
-                                   livekit::AccessToken token, lk::JoinRequest join_request)
+                                   livekit::AccessToken token, lk::JoinRequest join_request,
+                                   const std::optional<TurnAccess>& turn)
     : SignalingSession(std::move(websocket)),
       token_(std::move(token)),
       join_request_(std::move(join_request)),
@@ -57,6 +66,7 @@ LiveKitSignaling::LiveKitSignaling(std::shared_ptr<http::WebSocket> websocket,
     *response.mutable_server_info() = describe_server("");
     // With 0, livekit-client would discard what it has held back. Receivers drop repetitions.
     response.set_last_message_seq(1);
+    if (turn) *response.add_ice_servers() = describe_turn_server(*turn);
     send_response(&lk::SignalResponse::mutable_reconnect, std::move(response));
     refresh_token();
   }
@@ -112,6 +122,7 @@ void LiveKitSignaling::record_stream_names() {
 
 void LiveKitSignaling::handle_content(const JoinedEvent& event) {
   gateway_name_ = event.gateways.gateway;
+  turn_ = event.turn;
   member_id_ = event.member_id;
   if (!join_request_.reconnect()) get_owner().find_core()->refuse_repeated_data();
   data_.emplace(*get_owner().find_core(), token_.state.connection_index(), [this](ByteView packet) {
@@ -148,6 +159,7 @@ void LiveKitSignaling::start_session(const membership::Roster& roster) {
     response.set_ping_interval(kPingIntervalSeconds);
     response.set_ping_timeout(kPingTimeoutSeconds);
     response.set_fast_publish(true);
+    if (turn_) *response.add_ice_servers() = describe_turn_server(*turn_);
     for (const rtp::Codec& codec : rtp::kCodecs)
       response.add_enabled_publish_codecs()->set_mime(format_mime_type(codec.kind, codec.name));
     send_response(&lk::SignalResponse::mutable_join, std::move(response));

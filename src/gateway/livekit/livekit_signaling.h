@@ -13,8 +13,9 @@ namespace listcast::gateway {
 // token has the record, the SyncState has the tracks, and a new certificate restarts DTLS.
 class LiveKitSignaling final : public SignalingSession {
  public:
+  // `turn` is for a client that reconnects.
   LiveKitSignaling(std::shared_ptr<http::WebSocket> websocket, livekit::AccessToken token,
-                   lk::JoinRequest join_request);
+                   lk::JoinRequest join_request, const std::optional<TurnAccess>& turn);
 
   void handle_message(TimePoint now, std::string_view message, bool is_authorized,
                       std::string& type) override;
@@ -88,6 +89,7 @@ class LiveKitSignaling final : public SignalingSession {
   // The time of the call in progress.
   TimePoint now_;
   std::string gateway_name_;
+  std::optional<TurnAccess> turn_;
   uint32_t member_id_ = 0;
   // What has arrived in the state kJoining.
   std::vector<lk::SignalRequest> deferred_requests_;
