@@ -11,7 +11,6 @@ from harness.local_cluster import wait_until
 FLAGS = (
     "--headless",
     "--window-size=1440,1200",
-    "--no-proxy-server",
     "--disable-dev-shm-usage",
     "--disable-background-networking",
     "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*",
@@ -23,6 +22,8 @@ def start_browser(*extra_flags, uses_bidi=False):
     options.set_capability("webSocketUrl", uses_bidi)
     for flag in (*FLAGS, *extra_flags):
         options.add_argument(flag)
+    if not any(flag.startswith("--proxy-server=") for flag in extra_flags):
+        options.add_argument("--no-proxy-server")
     # Hidden tabs then behave as they do for users.
     options.add_experimental_option("excludeSwitches", ["disable-background-timer-throttling"])
     if os.geteuid() == 0:

@@ -122,12 +122,12 @@ class ChromiumPage(MeetingPage):
         extra_flags: tuple[str, ...] = (),
     ) -> None:
         permission = "--use-fake-ui-for-media-stream" + ("" if allows_devices else "=deny")
-        flags = [*CHROMIUM_FLAGS, permission, *extra_flags]
+        flags = [*CHROMIUM_FLAGS, permission]
         if trusted_url:
             subnet = str(urllib.parse.urlsplit(trusted_url).hostname).rpartition(".")[0]
             flags.append(f"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE {subnet}.*")
             flags.append(f"--unsafely-treat-insecure-origin-as-secure={trusted_url}")
-        self.browser = chromium.start_browser(*flags)
+        self.browser = chromium.start_browser(*flags, *extra_flags)
 
     def close(self) -> None:
         self.browser.quit()

@@ -3,11 +3,13 @@
 import contextlib
 import hashlib
 import hmac
+import http.server
 import json
 import os
 import select
 import socket
 import struct
+import threading
 import time
 
 import pytest
@@ -163,19 +165,44 @@ def start_page(meeting, *flags):
     return page
 
 
+class ProxyHandler(http.server.BaseHTTPRequestHandler):
+    """Allows only CONNECT to the TURN server."""
+
+    def do_CONNECT(self):
+        if self.path != f"{TURN_HOST}:443":
+            return self.send_error(403)
+        with socket.create_connection((TURN_HOST, 443)) as target, contextlib.suppress(OSError):
+            self.send_response(200)
+            self.end_headers()
+            peers = {self.connection: target, target: self.connection}
+            while data := (source := select.select(list(peers), [], [])[0][0]).recv(65536):
+                peers[source].sendall(data)
+                self.server.byte_count += len(data)
+
+    def log_message(self, *arguments):
+        pass
+
+
 def test_browsers_that_reach_no_media_port_exchange_media_over_tls(restricted_meeting):
     meeting = restricted_meeting
-    pat = meeting.join_call(start_page(meeting), "pat")
+    proxy = meeting.enter_context(http.server.ThreadingHTTPServer((OTHER_HOST, 3128), ProxyHandler))
+    proxy.byte_count = 0
+    threading.Thread(target=proxy.serve_forever, args=(0.05,), daemon=True).start()
+    meeting.callback(proxy.shutdown)
+    proxy_flags = (f"--proxy-server={OTHER_HOST}:3128", f"--proxy-bypass-list={';'.join(NODE_HOSTS)}")
+    pat = meeting.join_call(start_page(meeting, *proxy_flags), "pat")
     ann = BrowserClient(start_page(meeting), meeting.page_url)
     ann.connect_room(meeting.get_url("site-1"), meeting.create_livekit_token("ann"))
     ann.publish_media()
     pat.wait_for_media("ann")
     ann.wait_for_media("pat")
-    ann.run_script("await room.simulateScenario('signal-reconnect')")
+    ann.run_script("""room.on("reconnecting", () => record.events.push(["reconnecting"]));
+        await room.simulateScenario("signal-reconnect");""")
     wait_until(lambda: ann.list_events("reconnected"))
     assert ann.list_events("reconnecting") == []
     pat.wait_for_media("ann")
     ann.wait_for_media("pat")
+    assert proxy.byte_count > 20_000
 
 
 def test_up_starts_a_server_that_accepts_the_gateways_credentials(namespace, tmp_path):
