@@ -35,6 +35,15 @@ So a value with room state counts only votes of new replicas, and those ignore a
 Its clients refuse a 13th member. Hidden members go into the old list while it has space, so an old sender is recorded in all but the fullest calls, and the signature covers that list only. A removal proof can
 therefore omit a hidden member, which accepts a full one only if it is named. Old relays refuse lists of over 11 receivers. Splitting lists would double a sender's upload, so the relays are upgraded first.
 
+Tried with 0.5.0's program, on six calls and three replicas:
+
+| Case | Result |
+|---|---|
+| One old replica; mute | Refused in all six |
+| A replica is downgraded after a mute and a hidden join; another join | Saved in 0.04 s in four calls, and in 2 s in two |
+| One of the two new replicas stops too; another join | No outcome within 10 s. It was saved when that replica returned, and all calls still had the mute and the hidden member. |
+| An old sender, 4 hidden members, then 11 more visible ones | All stayed joined. The hidden members received it until the call had over 12 in all, and the visible ones always. |
+
 ## Kicks and whole seconds
 
 LiveKit's tokens have no `iat`, and their `nbf` is the second of issue. Two tokens of one second are the same bytes, so no rule can revoke the one before a kick and admit the one after it.
