@@ -14,7 +14,7 @@ The secret is derived from the gateway key, so there is no new key to distribute
 coturn has no restriction by port. Its relay ports are therefore above Linux's ephemeral range, where one nftables rule selects them. That leaves 4,536 allocations per address,
 so our client offers the servers to a connection only after a direct one has failed. LiveKit's SDKs always allocate, as they do with LiveKit.
 
-LiveKit's `ReconnectResponse` replaces the client's servers and precedes the resumption, so the gateway verifies the record once more for it.
+LiveKit's `ReconnectResponse` replaces the client's servers and precedes the resumption, so there a valid record suffices for credentials.
 
 ## Measured
 

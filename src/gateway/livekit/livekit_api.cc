@@ -65,11 +65,10 @@ http::HttpResponse validate_request(const GatewayConfig& config, const http::Htt
 // A ReconnectResponse replaces the client's servers, and precedes the resumption.
 std::optional<TurnAccess> renew_turn_access(const GatewayConfig& config,
                                             const ConnectRequest& request) {
-  if (config.turn_urls.empty() || !request.join.reconnect()) return std::nullopt;
-  const WallTime now = io::read_wall_clock();
-  const auto record = open_record(config.keys.gateway, now, request.token.record);
-  if (!record) return std::nullopt;
-  return issue_turn_access(config, std::to_string(std::hash<std::string>()(record->state)), now);
+  const std::string& record = request.token.record;
+  if (record.empty() || !request.join.reconnect()) return std::nullopt;
+  return issue_turn_access(config, std::to_string(std::hash<std::string>()(record)),
+                           io::read_wall_clock());
 }
 
 }  // namespace

@@ -15,7 +15,7 @@ class LiveKitSignaling final : public SignalingSession {
  public:
   // `turn` is for a client that reconnects.
   LiveKitSignaling(std::shared_ptr<http::WebSocket> websocket, livekit::AccessToken token,
-                   lk::JoinRequest join_request, const std::optional<TurnAccess>& turn);
+                   lk::JoinRequest join_request, const std::optional<TurnAccess>& turn = {});
 
   void handle_message(TimePoint now, std::string_view message, bool is_authorized,
                       std::string& type) override;
