@@ -14,6 +14,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No monitor reaches most relays of site {{ $labels.site }}
+      - alert: ListcastSiteNearCapacity
+        expr: max by (site, kind) (listcast_monitor_site_utilization_ratio) > 0.7
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The {{ $labels.kind }}s of site {{ $labels.site }} use {{ $value | humanizePercentage }} of their cores
+      - alert: ListcastSiteCannotLoseMachine
+        expr: max by (site, kind) (listcast_monitor_site_utilization_after_machine_loss_ratio) > 0.85
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The loss of one machine would overload the {{ $labels.kind }}s of site {{ $labels.site }}
       - alert: ListcastRelayDropping
         expr: max by (relay) (listcast_relay_verdicts{kind="loss", hop="relay"}) > 0
         for: 30s

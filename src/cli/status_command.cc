@@ -9,6 +9,7 @@
 #include "cli/table.h"
 #include "cluster/reload.h"
 #include "io/clock.h"
+#include "monitor/capacity.h"
 #include "monitor/shard_health.h"
 
 namespace listcast::cli {
@@ -67,6 +68,49 @@ std::string format_blockers(const std::vector<monitor::ShardBlocker>& blockers) 
   return text;
 }
 
+// Returns those of the sites whose relays or gateways are all in `nodes`.
+std::vector<monitor::SiteCapacity> assess_sites(const cluster::ClusterConfig& config,
+                                                const std::vector<NodeSummary>& nodes,
+                                                const std::vector<NodeReport>& reports) {
+  std::vector<monitor::NodeLoad> loads;
+  for (const NodeReport& report : reports) {
+    if (const auto load = monitor::read_node_load(report.status)) loads.push_back(*load);
+  }
+  std::vector<monitor::SiteCapacity> capacities = monitor::assess_capacity(config, loads);
+  std::erase_if(capacities, [&](const monitor::SiteCapacity& capacity) {
+    return std::cmp_less(std::ranges::count_if(nodes,
+                                               [&](const NodeSummary& node) {
+                                                 return node.site == capacity.site &&
+                                                        node.kind == capacity.kind;
+                                               }),
+                         capacity.node_count);
+  });
+  return capacities;
+}
+
+std::string format_capacities(const std::vector<monitor::SiteCapacity>& capacities) {
+  if (capacities.empty()) return "";
+  const auto format_ratio = [](const std::optional<double>& ratio) {
+    return ratio ? fmt::format("{:.0f}%", 100 * *ratio) : "-";
+  };
+  std::vector<TableRow> rows = {
+      {"SITE", "KIND", "NODES", "MACHINES", "CORES",
+       fmt::format("LOAD (LIMIT {})", format_ratio(monitor::kMaxUtilization)),
+       "SURVIVES LOSING A MACHINE"}};
+  for (const monitor::SiteCapacity& capacity : capacities) {
+    const std::optional<double> load_after_loss = capacity.get_utilization_after_machine_loss();
+    rows.push_back({capacity.site, capacity.kind,
+                    fmt::format("{}/{}", capacity.serving_count, capacity.node_count),
+                    std::to_string(capacity.machine_count),
+                    fmt::format("{:.1f}/{:.1f}", capacity.used_cores, capacity.total_cores),
+                    format_ratio(capacity.get_utilization()),
+                    fmt::format("{}, {}", capacity.survives_machine_loss() ? "yes" : "no",
+                                load_after_loss ? "at " + format_ratio(load_after_loss)
+                                                : "its calls would use other sites")});
+  }
+  return format_table(rows) + "\n";
+}
+
 class StatusCommand final : public Command {
  public:
   void add_options(CLI::App& app) override {
@@ -114,12 +158,15 @@ class StatusCommand final : public Command {
                          {"status", report.status}});
     }
     const auto ready_count = std::ranges::count(reports, "ready", &NodeReport::state);
-    std::string text = fmt::format("{}\n{} of {} nodes of cluster {} are ready\n",
-                                   format_table(rows), ready_count, nodes.size(), config.name);
+    const std::vector<monitor::SiteCapacity> capacities = assess_sites(config, nodes, reports);
+    std::string text =
+        fmt::format("{}\n{}{} of {} nodes of cluster {} are ready\n", format_table(rows),
+                    format_capacities(capacities), ready_count, nodes.size(), config.name);
     text += format_blockers(blockers);
     options_.print_result({{"name", config.name},
                            {"ready_count", ready_count},
                            {"nodes", entries},
+                           {"capacity", capacities},
                            {"shard_blockers", blockers}},
                           text);
   }

@@ -1,6 +1,7 @@
 #include "gateway/gateway_status.h"
 
 #include <fmt/format.h>
+#include <sys/sysinfo.h>
 
 #include <nlohmann/json.hpp>
 
@@ -49,6 +50,8 @@ nlohmann::json describe_status(const GatewayStatus& status) {
       {"member_count", status.member_count},
       {"standby_count", status.standby_count},
       {"utilization", status.load.utilization.total},
+      {"processor_count", status.thread_count},
+      {"host_processor_count", ::get_nprocs()},
       {"admits_joins", status.admits_joins},
       {"cluster_fingerprint", cluster::compute_fingerprint(config.topology->get_config())},
       {"keys_fingerprint", cluster::compute_fingerprint(config.keys, cluster::KeyRole::kGateway)}};

@@ -26,6 +26,7 @@ using nlohmann::json;
 constexpr uint64_t kMaxResultCount = 10'000;
 // A trace can hold a thread for several request timeouts.
 constexpr size_t kServerThreadCount = 8;
+constexpr Duration kCapacitySaveInterval = 1min;
 
 const std::string& get_call_parameter(const HttpRequest& request) {
   const std::string& name = request.get_parameter("call");
@@ -73,6 +74,8 @@ Monitor::Monitor(const MonitorOptions& options, cluster::ClusterConfig config,
                                      poll_interval_)),
       nodes_(std::make_shared<NodePoller>(fleet_->get_access().config, keys, poll_interval_)),
       keys_fingerprint_(cluster::compute_fingerprint(keys, cluster::KeyRole::kMonitor)),
+      capacity_file_(options.data_directory / "capacity.json"),
+      capacity_task_(poll_interval_, 2 * poll_interval_, [this] { sample_capacity(); }),
       store_task_(poll_interval_, poll_interval_, [this] { store_events(); }),
       resolve_task_(CallResolver::kInterval, CallResolver::kInterval, [this] { resolve_calls(); }),
       server_(
@@ -130,6 +133,7 @@ void Monitor::add_routes() {
   add_route("/v1/relays/(.+)", std::bind_front(&Monitor::get_relay_status, this));
   add_route("/v1/sites", [this](const HttpRequest&) { return summarize_sites(*get_fleet()); });
   add_route("/v1/health", std::bind_front(&Monitor::get_health, this));
+  add_route("/v1/capacity", std::bind_front(&Monitor::get_capacity, this));
   add_route("/v1/links", [this](const HttpRequest& request) {
     const std::shared_ptr<Fleet> fleet = get_fleet();
     if (request.query.contains("relay")) {
@@ -284,6 +288,28 @@ void Monitor::write_metrics(admin::MetricsWriter& writer) const {
                      history_.get_error_count());
   writer.add_gauge("listcast_monitor_history_bytes", "Used size of the history file.",
                    history_.get_size_bytes());
+}
+
+json Monitor::get_capacity(const HttpRequest&) const {
+  json sites = json::array();
+  for (const SiteCapacity& capacity : get_nodes()->assess_capacity(*get_fleet())) {
+    sites.emplace_back(capacity)["peak_percents"] =
+        capacity_history_.list_peaks(read_unix_seconds(), capacity);
+  }
+  return {{"max_utilization", kMaxUtilization},
+          {"interval_s", CapacityHistory::kIntervalSeconds},
+          {"sites", std::move(sites)}};
+}
+
+void Monitor::sample_capacity() {
+  if (!capacity_save_time_) {
+    capacity_history_.load_file(capacity_file_);
+    capacity_save_time_ = io::read_clock() + kCapacitySaveInterval;
+  }
+  capacity_history_.add_sample(read_unix_seconds(), get_nodes()->assess_capacity(*get_fleet()));
+  if (io::read_clock() < *capacity_save_time_) return;
+  capacity_save_time_ = io::read_clock() + kCapacitySaveInterval;
+  capacity_history_.save_file(capacity_file_);
 }
 
 void Monitor::store_events() {

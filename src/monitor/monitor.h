@@ -7,6 +7,7 @@
 #include "cluster/cluster_config.h"
 #include "cluster/cluster_keys.h"
 #include "monitor/call_resolver.h"
+#include "monitor/capacity_history.h"
 #include "monitor/directory_outage_log.h"
 #include "monitor/history_store.h"
 
@@ -51,6 +52,8 @@ class Monitor {
   void check_call_name(const std::string& name) const;
   nlohmann::json get_relay_status(const admin::HttpRequest& request) const;
   void write_metrics(admin::MetricsWriter& writer) const;
+  nlohmann::json get_capacity(const admin::HttpRequest& request) const;
+  void sample_capacity();
   void store_events();
   void resolve_calls();
   std::shared_ptr<Fleet> get_fleet() const;
@@ -65,6 +68,11 @@ class Monitor {
   std::shared_ptr<Fleet> fleet_;
   std::shared_ptr<NodePoller> nodes_;
   std::string keys_fingerprint_;
+  const std::filesystem::path capacity_file_;
+  CapacityHistory capacity_history_;
+  // Only sample_capacity uses it. Absent until the file is loaded.
+  std::optional<TimePoint> capacity_save_time_;
+  admin::PeriodicTask capacity_task_;
   admin::PeriodicTask store_task_;
   admin::PeriodicTask resolve_task_;
   admin::AdminServer server_;

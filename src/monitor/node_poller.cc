@@ -79,7 +79,32 @@ json NodePoller::summarize_health(const Fleet& fleet) const {
   return {{"nodes", std::move(nodes)}, {"shards", assess_directory(reports, fleet)}};
 }
 
+std::vector<SiteCapacity> NodePoller::assess_capacity(const Fleet& fleet) const {
+  std::vector<NodeLoad> loads;
+  for (const cluster::RelayNode& relay : fleet.get_access().config.relays) {
+    const RelayReport report = fleet.get_poller(relay.name).get_report();
+    if (report.load && report.is_current && !report.is_unreachable) loads.push_back(*report.load);
+  }
+  for (const NodeReport& report : list_reports()) {
+    if (const std::optional<NodeLoad> load = read_node_load(report.status)) loads.push_back(*load);
+  }
+  return monitor::assess_capacity(config_, loads);
+}
+
 void NodePoller::write_metrics(const Fleet& fleet, admin::MetricsWriter& writer) const {
+  for (const SiteCapacity& capacity : assess_capacity(fleet)) {
+    const admin::Labels labels{{"site", capacity.site}, {"kind", capacity.kind}};
+    if (const std::optional<double> ratio = capacity.get_utilization()) {
+      writer.add_gauge("listcast_monitor_site_utilization_ratio",
+                       "The used share of the cores of a site's relays or gateways.", *ratio,
+                       labels);
+    }
+    if (const std::optional<double> ratio = capacity.get_utilization_after_machine_loss()) {
+      writer.add_gauge("listcast_monitor_site_utilization_after_machine_loss_ratio",
+                       "The same without the site's largest machine, if it has several.", *ratio,
+                       labels);
+    }
+  }
   const ShardHealth health = assess_directory(fleet);
   for (const cluster::DirectoryNode& node : config_.directories) {
     const auto entry = std::ranges::find(health.blockers, node.name, &ShardBlocker::node);

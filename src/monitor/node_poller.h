@@ -27,6 +27,8 @@ class NodePoller {
   ShardHealth assess_directory(const Fleet& fleet) const {
     return assess_directory(list_reports(), fleet);
   }
+  // Of the gateways, and of the relays of `fleet`.
+  std::vector<SiteCapacity> assess_capacity(const Fleet& fleet) const;
   void write_metrics(const Fleet& fleet, admin::MetricsWriter& writer) const;
 
  private:

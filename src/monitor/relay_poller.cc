@@ -191,6 +191,7 @@ void RelayPoller::poll_status(TimePoint now, double read_at) {
   status_time_ = now;
   report_.cluster_fingerprint = status.value("cluster_fingerprint", "");
   report_.is_draining = status.at("draining");
+  report_.load = read_node_load(status);
   report_.attachment_count = status.at("attachment_count");
   report_.packets_per_second =
       detail_time_ && received_count >= received_record_count_

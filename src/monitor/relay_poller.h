@@ -13,6 +13,7 @@
 #include "base/socket_address.h"
 #include "base/time.h"
 #include "monitor/browser_index.h"
+#include "monitor/capacity.h"
 #include "monitor/outage_log.h"
 
 namespace listcast::monitor {
@@ -38,6 +39,7 @@ struct RelayReport {
   bool is_draining = false;
   uint64_t attachment_count = 0;
   double packets_per_second = 0;
+  std::optional<NodeLoad> load;
   size_t total_verdict_count = 0;
   // Home-link verdicts beyond the poller's limit.
   size_t omitted_verdict_count = 0;

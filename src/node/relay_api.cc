@@ -1,5 +1,7 @@
 #include "node/relay_api.h"
 
+#include <sys/sysinfo.h>
+
 #include <mutex>
 #include <nlohmann/json.hpp>
 
@@ -47,6 +49,8 @@ class RelayApi {
         {"attachment_count", state.threads.attachment_count},
         {"thread_count", state.host.active_thread_count},
         {"utilization", state.host.utilization},
+        {"processor_count", state.host.processor_count},
+        {"host_processor_count", ::get_nprocs()},
         {"receive_buffer_bytes", state.host.receive_buffer_size},
         {"counters",
          {{"received_record_count", counters.received_record_count},

@@ -28,6 +28,8 @@ struct RelayHostStatus {
   // The larger of the used fractions of the processors and of the network interface.
   double utilization = 0;
   int receive_buffer_size = 0;
+  // Those that the relay may use.
+  double processor_count = 1;
 };
 
 using RelayThreadVisitor =

@@ -209,10 +209,13 @@ double RelayThreadPool::compute_utilization() const {
 
 RelayHostStatus RelayThreadPool::get_host_status() {
   const std::lock_guard lock(mutex_);
+  // An idle thread does not count them.
+  if (const TimePoint now = io::read_clock(); now >= processor_count_time_) count_processors(now);
   return {.active_thread_count = balancer_.count_used_threads(),
           .slot_move_count = slot_move_count_,
           .utilization = compute_utilization(),
-          .receive_buffer_size = threads_[0]->get_receive_buffer_size()};
+          .receive_buffer_size = threads_[0]->get_receive_buffer_size(),
+          .processor_count = processor_count_};
 }
 
 }  // namespace listcast::node

@@ -9,6 +9,10 @@ tests:
       - {series: 'listcast_monitor_relay_up{instance="m0", site="bad", relay="a"}', values: 0x60}
       - {series: 'listcast_monitor_relay_up{instance="m0", site="good", relay="b"}', values: 0x60}
       - {series: 'listcast_monitor_relay_up{instance="m1", site="good", relay="b"}', values: 1x60}
+      - {series: 'listcast_monitor_site_utilization_ratio{site="bad", kind="gateway"}', values: 0.75x60}
+      - {series: 'listcast_monitor_site_utilization_ratio{site="good", kind="gateway"}', values: 0.6x58 0.9 0.9}
+      - {series: 'listcast_monitor_site_utilization_after_machine_loss_ratio{site="bad", kind="relay"}', values: 0.9x60}
+      - {series: 'listcast_monitor_site_utilization_after_machine_loss_ratio{site="good", kind="relay"}', values: 0.8x60}
       - {series: 'listcast_relay_verdicts{relay="bad", kind="loss", hop="relay"}', values: 1x60}
       - {series: 'listcast_relay_verdicts{relay="good", kind="loss", hop="relay"}', values: 0x60}
       - {series: 'listcast_relay_verdicts{relay="good", kind="loss", hop="uplink"}', values: 9x60}
@@ -49,6 +53,8 @@ tests:
         exp_samples:
           - {labels: '{alertname="ListcastNodeDown", instance="bad"}', value: 1}
           - {labels: '{alertname="ListcastSiteDegraded", site="bad"}', value: 1}
+          - {labels: '{alertname="ListcastSiteNearCapacity", site="bad", kind="gateway"}', value: 1}
+          - {labels: '{alertname="ListcastSiteCannotLoseMachine", site="bad", kind="relay"}', value: 1}
           - {labels: '{alertname="ListcastRelayDropping", relay="bad"}', value: 1}
           - {labels: '{alertname="ListcastLinkLossy", relay="good", neighbor="bad"}', value: 1}
           - {labels: '{alertname="ListcastLinkAvoided", relay="bad", neighbor="good"}', value: 1}

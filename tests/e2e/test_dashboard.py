@@ -96,6 +96,19 @@ def test_updates_keep_focus_selection_scroll_position_and_clicks(cluster, page):
     page.wait_for_text("h1", "Relay site-2-relay-0")
 
 
+def test_capacity_shows_each_sites_load_and_reserve(cluster, page):
+    page.sign_in(cluster, width=390)
+    page.open_view("capacity")
+    page.wait_for_text("#capacity", "peak")
+    # Each relay has a host of its own, and each site one gateway.
+    wait_until(lambda: page.read_text("#capacity").count("yes, at") == 3)
+    assert page.read_text("#capacity").count("no, its calls would use other sites") == 3
+    page.check_layout("capacity")
+    capacities = cluster.run_json("status", "site-1")["capacity"]
+    assert [(entry["kind"], entry["survives_machine_loss"]) for entry in capacities] == [
+        ("relay", True), ("gateway", False)]
+
+
 def test_keyboard_alone_reaches_a_relay(cluster, page):
     page.sign_in(cluster)
     page.wait_for_text("#relays", "site-2")

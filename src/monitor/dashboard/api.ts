@@ -107,6 +107,25 @@ export interface Sites {
   site_links: SiteLink[];
 }
 
+export interface SiteCapacity {
+  site: string;
+  kind: string;
+  node_count: number;
+  serving_count: number;
+  machine_count: number;
+  used_cores: number;
+  total_cores: number;
+  utilization: number | null;
+  utilization_after_machine_loss: number | null;
+  survives_machine_loss: boolean;
+  peak_percents: (number | null)[];
+}
+
+export interface Capacity {
+  max_utilization: number;
+  sites: SiteCapacity[];
+}
+
 export interface Links {
   links: (LossCount & { from: string; to: string; state: string; responsive: boolean; rtt_ms: number })[];
 }

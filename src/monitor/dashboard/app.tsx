@@ -1,6 +1,7 @@
 // Sign-in, the header, and the choice of view.
 import type { Health } from "./api.js";
 import { CallList, CallView } from "./call.js";
+import { CapacityView } from "./capacity.js";
 import { HistoryPanel, VerdictPanel } from "./events.js";
 import { HealthBanner, NodePanels } from "./health.js";
 import { Overview } from "./overview.js";
@@ -10,14 +11,15 @@ import { Link, openRoute, type Route, useRoute } from "./route.js";
 import { LOCAL_ZONE, ZoneContext } from "./time.js";
 
 const TABS: [view: string | undefined, label: string][] = [
-  [undefined, "Overview"], ["nodes", "Directory and gateways"], ["verdicts", "Verdicts"],
-  ["calls", "Calls"], ["history", "History"],
+  [undefined, "Overview"], ["nodes", "Directory and gateways"], ["capacity", "Capacity"],
+  ["verdicts", "Verdicts"], ["calls", "Calls"], ["history", "History"],
 ];
 
 function selectView(route: Route, healthQuery: Query<Health>): [heading: string, content: React.ReactElement] {
   const { name = "", from, to } = route;
   switch (route.view) {
     case "nodes": return ["", <NodePanels query={healthQuery} />];
+    case "capacity": return ["", <CapacityView />];
     case "verdicts": return ["", <VerdictPanel />];
     case "calls": return ["", <CallList />];
     case "history": return ["", <HistoryPanel />];
