@@ -58,7 +58,7 @@ enum class HealthAction : uint8_t { kNone, kAskStandby, kMove };
 // Leaves a gateway that reports bad health for a standby that reports good health afterwards.
 class HealthComparison {
  public:
-  // Called once per tick.
+  // Called after each heartbeat.
   HealthAction select_action(TimePoint now, const Liveness& active, const Liveness& standby);
 
  private:

@@ -165,6 +165,8 @@ void Session::read_messages(Connection& connection) {
     }
     if (message->at("type") == "error" && message->at("fatal")) {
       fail_connection(connection, message->at("code"));
+    } else if (message->at("type") == "heartbeat") {
+      compare_health();
     } else if (connection == active_) {
       handle_message(*message);
     }
@@ -280,36 +282,40 @@ void Session::apply_policy() {
   if (action == FailoverAction::kUseStandby) {
     fail_connection(active_, "media_unreachable");
   } else if (action == FailoverAction::kReplaceStandby) {
-    const std::string lost_site = standby_ ? gateways_.get_site(standby_->url) : "";
-    if (standby_) gateways_.add_failure(tick_time_, standby_->url);
+    const std::string standby_url = standby_ ? standby_->url : "";
+    const bool is_standby_heard = standby_ && !standby_->liveness.is_suspect(tick_time_);
+    if (standby_ && !is_standby_heard) gateways_.add_failure(tick_time_, standby_url);
     target_url_.clear();
     standby_.reset();
     failure_count_ = 0;
     retry_time_ = {};
-    if (active_->liveness.is_established) open_provisional_standby(lost_site);
+    if (active_->liveness.is_established) open_provisional_standby(standby_url, is_standby_heard);
   } else if (has_target && (!standby_ || standby_->url != target_url_)) {
     open_standby({target_url_});
   } else if ((is_draining_ || has_target || isolation_.is_move_due(tick_time_)) && standby_ &&
              standby_->liveness.has_media(tick_time_)) {
     fail_connection(active_, "draining");
   } else if (standby_ && !policy_.is_suspecting() && !has_target) {
-    if (standby_->url == active_->url || is_standby_provisional_) return standby_.reset();
-    compare_health();
+    if (standby_->url == active_->url || is_standby_provisional_) standby_.reset();
   }
 }
 
 void Session::compare_health() {
+  if (!active_ || !standby_ || standby_->url == active_->url) return;
   const HealthAction action =
       health_comparison_.select_action(tick_time_, active_->liveness, standby_->liveness);
   if (action == HealthAction::kAskStandby) standby_->send_message({{"type", "heartbeat"}});
   if (action == HealthAction::kMove) fail_connection(active_, "media_unreachable");
 }
 
-// The cause is probably at this end, and the gateway that has worked is the nearest.
-void Session::open_provisional_standby(const std::string& lost_site) {
+// The cause is probably at this end, and the gateways that have worked are the nearest. Otherwise
+// the silence of both connections means the loss of their site.
+void Session::open_provisional_standby(const std::string& old_url, bool is_heard) {
+  const std::string lost_site = is_heard ? "" : gateways_.get_site(old_url);
   std::vector<std::string> urls = gateways_.list_urls_across_sites(tick_time_);
   std::ranges::stable_sort(urls, {}, [&](const std::string& url) {
-    return std::pair(url != active_->url, gateways_.get_site(url) == lost_site);
+    return std::tuple(!is_heard || url != old_url, url != active_->url,
+                      gateways_.get_site(url) == lost_site);
   });
   open_standby(std::move(urls));
   is_standby_provisional_ = true;

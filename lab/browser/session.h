@@ -86,7 +86,8 @@ class Session {
   void check_health();
   void open_connections();
   void compare_health();
-  void open_provisional_standby(const std::string& lost_site);
+  // `old_url` is that of the previous standby, or empty.
+  void open_provisional_standby(const std::string& old_url, bool is_heard);
   void open_standby(std::vector<std::string> urls);
   void schedule_retry();
 

@@ -249,7 +249,6 @@ export class GatewayConnection {
     if (message.type === "heartbeat") {
       this.liveness.addHealthReport(nowMs, message.health);
       if (this.isActive) this.liveness.addHeartbeat(nowMs, message.silence_ms);
-      return;
     }
     if (message.type === "joined") this.isJoined = true;
     if (message.type === "confirm_join") this.sendMessage({ type: "join_confirmation" });

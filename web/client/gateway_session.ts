@@ -270,7 +270,7 @@ export class GatewaySession {
       active.reportFailure("media_unreachable", "no media arrives, while another connection works");
     } else if (action === "replace_standby") {
       this.needsTurn = true;
-      if (standby) this.gateways.addFailure(standby.url);
+      if (standby?.liveness.isSuspect(nowMs)) this.gateways.addFailure(standby.url);
       this.targetUrl = undefined;
       this.closeStandby();
       this.failureCount = this.retryTimeMs = 0;
@@ -285,34 +285,36 @@ export class GatewaySession {
       active.reportFailure("draining", "it has asked the browser to move");
     } else if (standby && !targetUrl && this.policy.suspicionTimeMs === undefined) {
       if (standby.url === active.url || standby === this.provisionalStandby) this.closeStandby();
-      else this.compareHealth(active, standby);
     }
   }
 
-  private compareHealth(active: GatewayConnection, standby: GatewayConnection): void {
+  private compareHealth(): void {
+    const { active, standby } = this;
     const { nowMs } = this.ticker;
+    if (!active || !standby || standby.url === active.url) return;
     const action = this.healthComparison.selectAction(nowMs, active.liveness, standby.liveness);
     if (action === "ask_standby") standby.sendMessage({ type: "heartbeat" });
     if (action === "move") active.reportFailure("media_unreachable", "it is slow, or has no relay");
   }
 
   /**
-   * The cause is probably at this end, and the gateway that has worked is the nearest. Otherwise
+   * The cause is probably at this end, and the gateways that have worked are the nearest. Otherwise
    * the silence of both connections means the loss of their site.
    */
   private openProvisionalStandby(
     active: GatewayConnection,
-    silentStandby: GatewayConnection | undefined,
+    oldStandby: GatewayConnection | undefined,
     record: string,
   ): void {
     const { gateways } = this;
-    const lostSite = silentStandby && gateways.getSite(silentStandby.url);
+    const isHeard = oldStandby && !oldStandby.liveness.isSuspect(this.ticker.nowMs);
+    const lostSite = oldStandby && !isHeard ? gateways.getSite(oldStandby.url) : undefined;
     const rankUrl = (url: string): number => Number(gateways.getSite(url) === lostSite);
     const otherUrls = gateways
       .listUrlsAcrossSites()
-      .filter((url) => url !== active.url)
       .sort((first, second) => rankUrl(first) - rankUrl(second));
-    this.openStandby([active.url, ...otherUrls], record);
+    const urls = new Set([...(isHeard ? [oldStandby.url] : []), active.url, ...otherUrls]);
+    this.openStandby([...urls], record);
     this.provisionalStandby = this.standby;
   }
 
@@ -399,6 +401,7 @@ export class GatewaySession {
   }
 
   private handleMessage(connection: GatewayConnection, message: GatewayMessage): void {
+    if (message.type === "heartbeat") return this.compareHealth();
     if (message.type === "standby_ready") return this.checkStandby(connection, message);
     if (connection !== this.active) return;
     if (message.type === "redirect") {

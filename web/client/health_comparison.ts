@@ -12,7 +12,7 @@ export class HealthComparison {
   private requestTimeMs = -Infinity;
   private moveTimeMs = -Infinity;
 
-  /** Call it once per tick. `ask_standby`: send it a heartbeat, which it answers with its health. */
+  /** Call it after each heartbeat. `ask_standby`: send it a heartbeat, which it answers with its health. */
   selectAction(nowMs: number, active: Liveness, standby: Liveness): "none" | "ask_standby" | "move" {
     if (active.health !== "bad" || nowMs - this.moveTimeMs < MIN_MOVE_INTERVAL_MS) return "none";
     const isAnswered =
