@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration kProbeTimeout = 4s;
 constexpr Duration kMaxFailbackDelay = 600s;
+constexpr Duration kMaxPauseWait = 10s;
 
 }  // namespace
 
@@ -30,27 +31,43 @@ void ClusterProbe::poll_socket(TimePoint now) {
   }
 }
 
-void Failback::handle_departure(TimePoint now, const std::string& url) {
-  if (!home_url_.empty()) return;
-  home_url_ = url;
+void Failback::handle_departure(TimePoint now, const GatewayEntry& gateway) {
+  move_deadline_.reset();
+  if (!home_.url.empty()) return;
+  home_ = gateway;
   schedule_probe(now);
 }
 
-std::string Failback::take_target_url(TimePoint now, const std::string& active_url,
+std::string Failback::take_target_url(TimePoint now, const GatewayEntry& active,
                                       const std::string& record) {
-  if (home_url_ == active_url) home_url_.clear();
-  if (probe_) {
-    probe_->poll_socket(now);
-    if (probe_->is_pending()) return {};
-    const nlohmann::json result = probe_->get_result();
+  if (home_.url == active.url) home_ = {};
+  if (home_.url.empty()) {
     probe_.reset();
-    if (result.value("reaches_cluster", false) && result.value("has_room", false)) return home_url_;
+    return {};
   }
-  if (home_url_.empty() || now < probe_time_) return {};
+  poll_probe(now, record);
+  if (move_deadline_ && (!is_anybody_speaking || now >= *move_deadline_)) {
+    move_deadline_.reset();
+    return home_.url;
+  }
+  if (now < probe_time_) return {};
   delay_ = std::min(2 * delay_, kMaxFailbackDelay);
   schedule_probe(now);
-  probe_.emplace(now, page_.network, home_url_, record);
+  probe_.emplace(now, page_.network, home_.site == active.site ? active.url : home_.url, record);
   return {};
+}
+
+void Failback::poll_probe(TimePoint now, const std::string& record) {
+  if (!probe_) return;
+  probe_->poll_socket(now);
+  if (probe_->is_pending()) return;
+  const nlohmann::json result = probe_->get_result();
+  const bool is_of_home = probe_->get_url() == home_.url;
+  probe_.reset();
+  if (!is_of_home && !result.value("has_room", true))
+    probe_.emplace(now, page_.network, home_.url, record);
+  if (is_of_home && result.value("reaches_cluster", false) && result.value("has_room", false))
+    move_deadline_ = now + kMaxPauseWait;
 }
 
 void Failback::schedule_probe(TimePoint now) {

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/time.h"
+#include "lab/browser/gateway_list.h"
 #include "lab/browser/network.h"
 
 namespace listcast::browser {
@@ -28,25 +29,31 @@ class ClusterProbe {
   nlohmann::json result_ = nlohmann::json::object();
 };
 
-// Returns a session to the gateway that it had to leave first, once that works and has room.
+// Returns a session to the gateway that it had to leave first, from another site or from a gateway
+// that admits no join.
 class Failback {
  public:
   // `page` outlives the object.
   explicit Failback(Page& page) : page_(page) {}
 
-  void handle_departure(TimePoint now, const std::string& url);
+  void handle_departure(TimePoint now, const GatewayEntry& gateway);
   // Called in each tick with media. Returns the gateway to move to once, and otherwise "".
-  std::string take_target_url(TimePoint now, const std::string& active_url,
-                              const std::string& record);
+  std::string take_target_url(TimePoint now, const GatewayEntry& active, const std::string& record);
+
+  bool is_anybody_speaking = false;
 
  private:
+  void poll_probe(TimePoint now, const std::string& record);
   void schedule_probe(TimePoint now);
 
   Page& page_;
-  std::string home_url_;
+  // Its URL is empty while the session is there.
+  GatewayEntry home_;
   TimePoint probe_time_ = kNever;
   Duration delay_ = 40s;
   std::optional<ClusterProbe> probe_;
+  // Set while a return waits for a pause of the speech.
+  std::optional<TimePoint> move_deadline_;
 };
 
 }  // namespace listcast::browser

@@ -36,6 +36,7 @@ class GatewayList {
   // The same without the gateways that have asked for a later retry.
   std::vector<std::string> list_available_urls(TimePoint now, bool is_urgent) const;
   std::vector<std::string> list_urls_across_sites(TimePoint now) const;
+  GatewayEntry get_entry(const std::string& url) const;
   std::string get_site(const std::string& url) const;
 
   // For a gateway that has failed for a reason of its own, such as a drain.
@@ -63,7 +64,6 @@ class GatewayList {
     bool was_urgent = false;
   };
 
-  GatewayEntry get_entry(const std::string& url) const;
   std::vector<GatewayEntry> rank_entries(TimePoint now) const;
 
   // In the order of preference.

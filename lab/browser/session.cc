@@ -199,6 +199,8 @@ void Session::handle_message(const json& message) {
     is_draining_ = true;
   } else if (type == "isolated") {
     handle_isolation();
+  } else if (type == "speakers") {
+    failback_.is_anybody_speaking = !message.at("member_ids").empty();
   } else if (type == "reachable") {
     isolation_ = {};
   } else if (type == "partitioned") {
@@ -275,7 +277,7 @@ void Session::apply_policy() {
   if (partition_search_ && !partition_search_->is_ongoing(tick_time_)) partition_search_.reset();
   if (partition_search_ && target_url_.empty()) target_url_ = partition_search_->take_target_url();
   if (!is_urgent() && active_->is_joined)
-    target_url_ = failback_.take_target_url(tick_time_, active_->url, record_);
+    target_url_ = failback_.take_target_url(tick_time_, gateways_.get_entry(active_->url), record_);
   const bool has_target = !target_url_.empty();
   const FailoverAction action = policy_.select_action(tick_time_, active_->liveness,
                                                       standby_ ? &standby_->liveness : nullptr);
@@ -389,7 +391,7 @@ void Session::fail_connection(Connection& connection, const std::string& code) {
   // The standby's failures must not delay the replacement of a connection that has worked.
   if (failed->is_joined && failed->liveness.is_established) {
     failure_count_ = 0;
-    failback_.handle_departure(tick_time_, failed->url);
+    failback_.handle_departure(tick_time_, gateways_.get_entry(failed->url));
   }
   listener_.handle_gateway_change("");
   early_messages_.clear();

@@ -70,10 +70,13 @@ class GenerateCommand final : public Command {
     std::filesystem::create_directories(directory);
     cluster::save_cluster_keys(keys_file, keys);
     try {
-      cluster::save_cluster_config(get_base_file(cluster_file), config);
       cluster::save_cluster_config(cluster_file, config);
+      cluster::save_cluster_config(get_base_file(cluster_file), config);
     } catch (const std::system_error&) {
-      std::filesystem::remove(std::filesystem::canonical(keys_file));
+      for (const std::filesystem::path& file : {cluster_file, keys_file}) {
+        if (std::filesystem::exists(file))
+          std::filesystem::remove(std::filesystem::canonical(file));
+      }
       throw;
     }
     print_summary(options_, cluster_file, config);

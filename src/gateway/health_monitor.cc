@@ -47,7 +47,8 @@ void HealthMonitor::measure_delay(TimePoint now) {
 
 void HealthMonitor::send_pings(const GatewayConfig& config) {
   if (!port_) {
-    port_ = host_.open_cluster_port(has_ipv6_nodes(config), [this](TimePoint, auto batches) {
+    // It outlasts a reload that adds IPv6 relays.
+    port_ = host_.open_cluster_port(/*is_dual_stack=*/true, [this](TimePoint, auto batches) {
       if (batches.empty()) return;
       if (!relay_) relay_ = batches.front().source;
       unanswered_tick_count_ = 0;

@@ -210,7 +210,8 @@ WallTime MediaThread::get_wall_time() const {
 std::unique_ptr<ClusterPort> MediaThread::open_cluster_port(bool is_dual_stack,
                                                             ClusterPort::Handler handler) {
   return std::make_unique<SystemPort>(
-      *this, is_dual_stack ? SocketAddress{} : SocketAddress::from_ipv4(0, 0), std::move(handler));
+      *this, is_dual_stack ? io::get_wildcard_address() : SocketAddress::from_ipv4(0, 0),
+      std::move(handler));
 }
 
 DatagramSink& MediaThread::get_browser_sink(bool is_tcp) {

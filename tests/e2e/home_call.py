@@ -23,7 +23,9 @@ CONNECT_SCRIPT = """
             connections.push(this);
         }
     };
-    await room.connect(location.origin, values[0]);"""
+    await room.connect(location.origin, values[0]).catch(({ code, message }) => {
+        throw new Error(`${code}: ${message}`);
+    });"""
 SPEECH = "flite=voice=slt:text=we were all away on a long journey in a yellow van and our year"
 
 

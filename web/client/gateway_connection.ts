@@ -189,7 +189,7 @@ export class GatewayConnection {
     socket.onclose = () => this.reportFailure("unreachable", "the WebSocket closed");
     if (this.firstMessage.type === "join") {
       // TCP can deliver a join after the session has abandoned it and joined elsewhere.
-      this.firstMessage.timeout_ms = this.getJoinTimeoutMs() - MAX_TICK_DURATION_MS;
+      this.firstMessage.timeout_ms = Math.floor(this.getJoinTimeoutMs()) - MAX_TICK_DURATION_MS;
       this.openJoin = this.firstMessage;
       this.firstMessage.page_id = PAGE_ID;
       this.firstMessage.join_count = ++joinCount;

@@ -195,7 +195,7 @@ export class GatewayList {
     return current.url;
   }
 
-  private getEntry(url: string): Entry {
+  getEntry(url: string): Entry {
     return this.entries.find((entry) => entry.url === url) ?? { url, site: url };
   }
 }

@@ -263,7 +263,7 @@ export class GatewaySession {
     this.targetUrl ??= this.partitionSearch?.takeTargetUrl();
     if (active.media.takeRenewalRequest()) this.targetUrl ??= active.url;
     if (!this.isUrgent() && active.isJoined)
-      this.targetUrl = this.failback.takeTargetUrl(nowMs, active.url, this.record);
+      this.targetUrl = this.failback.takeTargetUrl(nowMs, this.gateways.getEntry(active.url), this.record);
     const { targetUrl } = this;
     const action = this.policy.selectAction(nowMs, active.liveness, standby?.liveness);
     if (action === "use_standby") {
@@ -433,6 +433,7 @@ export class GatewaySession {
     } else if (message.type === "reachable") {
       this.isolation = new Isolation();
     } else {
+      if (message.type === "speakers") this.failback.isAnybodySpeaking = message.member_ids.length > 0;
       if (message.type === "joined" || message.type === "gateways") {
         const { gateway, gateways } = message;
         this.activeName = gateway;
@@ -506,7 +507,7 @@ export class GatewaySession {
       // The standby's failures must not delay the replacement of a connection that has worked.
       if (connection.isJoined && connection.liveness.isEstablished) {
         this.failureCount = 0;
-        this.failback.handleDeparture(this.ticker.nowMs, url);
+        this.failback.handleDeparture(this.ticker.nowMs, this.gateways.getEntry(url));
       }
       return this.handleActiveFailure(connection.url, error);
     }

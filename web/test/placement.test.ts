@@ -93,20 +93,39 @@ test("the room leaves a gateway in bad health only for a healthy one", async () 
   deepEqual(service.room.gateway, "a1");
 });
 
-test("the room returns to its first gateway once that has room", async () => {
-  const service = new FakeService(1, 1);
+/** Moves the room from a0 to `name`, which then renews its record. */
+async function leaveFirstGateway(service: FakeService, name: string): Promise<void> {
   await service.connectRoom();
-  const home = service.getGateway("a0");
-  home.refusedRequests = ["join"];
   await service.moveRoom();
   const renewRecord = (): void =>
-    service.getGateway("b0").sendMessage({ type: "resumption", record: `${Date.now() + 120_000}` });
+    service.getGateway(name).sendMessage({ type: "resumption", record: `${Date.now() + 120_000}` });
   setInterval(renewRecord, 30_000);
+}
+
+test("the room returns to its site once its first gateway has room", async () => {
+  const service = new FakeService(1, 1);
+  await leaveFirstGateway(service, "b0");
+  service.getGateway("a0").refusedRequests = ["join"];
   await service.clock.runFor(61_000);
   deepEqual(service.room.gateway, "b0");
-  home.refusedRequests = [];
+  service.getGateway("a0").refusedRequests = [];
   await service.clock.runFor(245_000);
   deepEqual([service.room.gateway, service.listMessages("resume").length], ["a0", 2]);
+});
+
+test("within a site, the room returns only from a full gateway, and in a pause", async () => {
+  const service = new FakeService(2);
+  await leaveFirstGateway(service, "a1");
+  await service.clock.runFor(61_000);
+  const [home, active] = [service.getGateway("a0"), service.getGateway("a1")];
+  active.refusedRequests = ["join"];
+  active.sendMessage({ type: "speakers", member_ids: [2] });
+  while (!home.receivedMessages.some(({ type }) => type === "probe")) await service.clock.runFor(1000);
+  await service.clock.runFor(5000);
+  deepEqual(service.room.gateway, "a1");
+  active.sendMessage({ type: "speakers", member_ids: [] });
+  await service.clock.runFor(1000);
+  deepEqual(service.room.gateway, "a0");
 });
 
 test("a complete call leaves its partition only after the saved roster has changed", async () => {
