@@ -12,6 +12,9 @@ namespace {
 
 namespace websocket = beast::websocket;
 
+// Of a buffer between two messages. An offer or an answer would otherwise keep its memory.
+constexpr size_t kMaxRetainedBytes = 2048;
+
 struct Message {
   std::string data;
   bool is_binary = false;
@@ -193,6 +196,7 @@ class Session : public std::enable_shared_from_this<Session> {
       if (queue_->get_state() == SendQueue::State::kOpen)
         call_application([&] { deliver_input(); });
       input_.clear();
+      if (input_.capacity() > kMaxRetainedBytes) input_.shrink_to_fit();
     }
     read_next_message();
   }
@@ -227,6 +231,7 @@ class Session : public std::enable_shared_from_this<Session> {
   void handle_write(ErrorCode error, size_t) {
     if (error) return stream_->close();
     is_writing_ = false;
+    if (output_.data.capacity() > kMaxRetainedBytes) std::string().swap(output_.data);
     write_next_message();
   }
 
