@@ -32,9 +32,10 @@ struct DtlsServer::State {
 
   std::shared_ptr<const webrtc::DtlsContext> context;
   const std::function<void(TimePoint now, const Result&)> handle_result;
-  // Only the media thread uses these two.
+  // Only the media thread uses these three.
   size_t pending_step_count = 0;
   bool is_complete = false;
+  bool is_closed = false;
   // The worker owns these two while a step is pending.
   std::optional<webrtc::DtlsEndpoint> endpoint;
   std::vector<Bytes> datagrams;
@@ -78,7 +79,14 @@ void DtlsServer::handle_timeout(TimePoint now) {
   });
 }
 
+bool DtlsServer::try_close() {
+  if (state_->pending_step_count > 0) return false;
+  state_->endpoint.reset();
+  return state_->is_closed = true;
+}
+
 void DtlsServer::start_step(TimePoint now, Step step) {
+  if (state_->is_closed) return;
   if (state_->is_complete && state_->pending_step_count == 0)
     return state_->handle_result(now, state_->run_step(step));
   ++state_->pending_step_count;

@@ -32,6 +32,10 @@ class DtlsServer {
   void handle_datagram(TimePoint now, ByteView datagram, const std::string& expected_fingerprint);
   // Repeats an unanswered flight. Call it about every 100 ms until the handshake is complete.
   void handle_timeout(TimePoint now);
+  // Frees the handshake's state, about 75 KiB, and ignores all later datagrams and data. Call it
+  // once the browser has sent SRTP, which proves that it has the last flight. Returns false, having
+  // done nothing, while a step is pending.
+  bool try_close();
 
  private:
   struct State;

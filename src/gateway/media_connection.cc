@@ -73,6 +73,7 @@ void MediaConnection::apply_offer(TimePoint now, const OfferRequest& request) {
   LocalTracks::check_publications(request.publications);
   if (request.dtls && dtls_.set_context(request.dtls))
     connection_.set_local_fingerprint(request.dtls->get_fingerprint());
+  if (request.options.accepts_data_channels) should_close_dtls_ = false;
   std::set<std::string> published_mids;
   for (const auto& [mid, publication] : request.publications) published_mids.insert(mid);
   std::string answer = connection_.apply_offer(request.offer, published_mids, request.subscriptions,
@@ -90,6 +91,7 @@ bool MediaConnection::handle_datagram(TimePoint now, TimePoint arrival_time, Byt
   bool is_authentic = false;
   handler_.run_guarded(
       now, [&] { is_authentic = connection_.handle_datagram(now, arrival_time, datagram); });
+  if (is_authentic && should_close_dtls_) should_close_dtls_ = !dtls_.try_close();
   return is_authentic;
 }
 

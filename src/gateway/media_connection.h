@@ -64,6 +64,8 @@ class MediaConnection final : private IceServer::Session::Handler {
 
   Handler& handler_;
   bool is_closed_ = false;
+  // After the handshake, only data channels need DTLS.
+  bool should_close_dtls_ = true;
   TimePoint keepalive_time_;
   // Whether a datagram has left since keepalive_time_ was set.
   bool has_sent_datagram_ = false;

@@ -1,5 +1,7 @@
 #include "rtp/red.h"
 
+#include <algorithm>
+
 #include "rtp/byte_order.h"
 
 namespace listcast::rtp {
@@ -66,9 +68,13 @@ Bytes RedEncoder::encode_payload(const Packet& packet, size_t redundant_count,
 }
 
 void RedEncoder::add_packet(const Packet& packet) {
-  if (blocks_.size() == kMaxRedundantCount) blocks_.pop_back();
-  blocks_.push_front(
-      {packet.sequence, packet.timestamp, {packet.payload.begin(), packet.payload.end()}});
+  // The oldest block's memory is reused.
+  if (blocks_.size() < kMaxRedundantCount) blocks_.emplace_back();
+  std::rotate(blocks_.begin(), blocks_.end() - 1, blocks_.end());
+  Block& block = blocks_.front();
+  block.sequence = packet.sequence;
+  block.timestamp = packet.timestamp;
+  block.payload.assign(packet.payload.begin(), packet.payload.end());
 }
 
 }  // namespace listcast::rtp

@@ -3,8 +3,6 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include <deque>
-
 #include "rtp/packet.h"
 
 namespace listcast::rtp {
@@ -31,7 +29,7 @@ class RedEncoder {
     Bytes payload;
   };
 
-  std::deque<Block> blocks_;  // Newest first
+  std::vector<Block> blocks_;  // Newest first
 };
 
 }  // namespace listcast::rtp

@@ -133,6 +133,7 @@ std::optional<SrtpKeys> DtlsEndpoint::handle_datagram(ByteView datagram,
   BIO_reset(SSL_get_rbio(connection));
   BIO_write(SSL_get_rbio(connection), datagram.data(), static_cast<int>(datagram.size()));
   if (is_complete_) {
+    if (SSL_alloc_buffers(connection) != 1) return std::nullopt;
     // It also answers a repeated last flight.
     std::array<uint8_t, SSL3_RT_MAX_PLAIN_LENGTH> buffer;
     for (size_t size = 0; SSL_read_ex(connection, buffer.data(), buffer.size(), &size) == 1;)
@@ -146,12 +147,15 @@ std::optional<SrtpKeys> DtlsEndpoint::handle_datagram(ByteView datagram,
   if (compute_fingerprint(SSL_get0_peer_certificate(connection)) != expected_fingerprint) {
     throw DtlsError("the DTLS certificate does not have the offer's fingerprint");
   }
+  // A standby may never need them again.
+  SSL_free_buffers(connection);
   return export_keys(connection);
 }
 
 void DtlsEndpoint::send_data(ByteView data) {
   // It fails only after the peer has closed the connection.
-  SSL_write(connection_.get(), data.data(), static_cast<int>(data.size()));
+  if (SSL_alloc_buffers(connection_.get()) == 1)
+    SSL_write(connection_.get(), data.data(), static_cast<int>(data.size()));
 }
 
 void DtlsEndpoint::handle_timeout() {
