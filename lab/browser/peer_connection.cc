@@ -137,12 +137,11 @@ webrtc::Offer PeerConnection::apply_description(const std::string& text) {
   server_password_ = find_attribute(lines, "a=ice-pwd:");
   server_address_ = find_udp_candidate(lines);
   std::map<std::string, JitterBuffer> previous_receivers = std::exchange(receivers_, {});
-  mids_by_ssrc_.clear();
+  receivers_by_ssrc_.clear();
   for (const webrtc::MediaSection& section : description.sections) {
     if (section.formats.empty()) continue;
     if (section.mid == kSendMids[0]) red_payload_type_ = section.formats.front().red_payload_type;
     if (!section.can_send || section.ssrcs.empty()) continue;
-    for (const uint32_t ssrc : section.ssrcs) mids_by_ssrc_[ssrc] = section.mid;
     auto previous = previous_receivers.extract(section.mid);
     if (previous && previous.mapped().get_ssrc() == section.ssrcs.front()) {
       receivers_.insert(std::move(previous));
@@ -153,15 +152,22 @@ webrtc::Offer PeerConnection::apply_description(const std::string& text) {
                                listener_.handle_packet(packet);
                              });
     }
+    for (const uint32_t ssrc : section.ssrcs)
+      receivers_by_ssrc_[ssrc] = &receivers_.at(section.mid);
   }
   return description;
 }
 
+void PeerConnection::stop_receiver(const std::string& mid) {
+  const auto node = receivers_.extract(mid);
+  if (node)
+    absl::erase_if(receivers_by_ssrc_,
+                   [&](const auto& entry) { return entry.second == &node.mapped(); });
+}
+
 JitterBuffer* PeerConnection::find_receiver(uint32_t ssrc) {
-  const auto mid = mids_by_ssrc_.find(ssrc);
-  const auto receiver =
-      mid == mids_by_ssrc_.end() ? receivers_.end() : receivers_.find(mid->second);
-  return receiver == receivers_.end() ? nullptr : &receiver->second;
+  const auto entry = receivers_by_ssrc_.find(ssrc);
+  return entry == receivers_by_ssrc_.end() ? nullptr : entry->second;
 }
 
 void PeerConnection::send_media(TimePoint now, const MediaPacket& media) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
 #include <utility>
 
@@ -54,7 +56,7 @@ class PeerConnection {
   // Throws webrtc::SdpError, as does create_answer.
   void apply_answer(const std::string& answer) { apply_description(answer); }
   // Discards what the section receives, until the next answer.
-  void stop_receiver(const std::string& mid) { receivers_.erase(mid); }
+  void stop_receiver(const std::string& mid);
 
   bool is_connected() const { return transport_.is_connected(); }
   // Returns whether anything but ICE checks has arrived, and has left, since the previous call.
@@ -122,7 +124,7 @@ class PeerConnection {
   // By mid.
   std::map<std::string, JitterBuffer> receivers_;
   // Includes the SSRCs of retransmissions.
-  std::map<uint32_t, std::string> mids_by_ssrc_;
+  absl::flat_hash_map<uint32_t, JitterBuffer*> receivers_by_ssrc_;
   webrtc::ArrivalLog arrivals_;
   uint32_t last_received_ssrc_ = 0;
 
