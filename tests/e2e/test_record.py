@@ -143,7 +143,8 @@ def test_recorder_leaves_after_the_last_member_and_reports_a_full_disk(cluster, 
     recorder = start_recorder(stack, cluster, tmp_path, "--idle-timeout=0")
     ann, _ = start_sender(stack, cluster, tmp_path, "ann", "vp8", 20)
     limited = subprocess.run(
-        ["prlimit", "--fsize=8000", LISTCAST, "record", "--call", tmp_path.name, "--identity=second",
+        ["prlimit", "--fsize=8000", LISTCAST, "record", "--call", tmp_path.name,
+         "--identity=second",
          "-o", tmp_path / "limited"],
         env=cluster.environment, capture_output=True, text=True, timeout=TIMEOUT_SECONDS,
     )

@@ -52,7 +52,8 @@ class Deployment:
         return self.call_sdk("createToken", options, {"room": room, "roomJoin": True, **grant})
 
     def join_call(self, token, events=None):
-        client = listcast.Client(self.context, token, on_event=(events if events is not None else []).append)
+        events = [] if events is None else events
+        client = listcast.Client(self.context, token, on_event=events.append)
         client.join().wait()
         return client
 
@@ -201,7 +202,8 @@ def test_requests_need_a_valid_token_with_the_grant(deployment):
     grant = {"roomCreate": True}
     assert post_request(*create, grant, "wrong" * 8) == (401, "unauthenticated")
     assert post_request(*create, grant, lifetime=-5) == (401, "unauthenticated")
-    assert post_request(*create, {"room": "guarded", "roomJoin": True}) == (403, "permission_denied")
+    join_grant = {"room": "guarded", "roomJoin": True}
+    assert post_request(*create, join_grant) == (403, "permission_denied")
     kick = ("RoomService/RemoveParticipant", b'{"room": "guarded", "identity": "ann"}')
     assert post_request(*kick, {"room": "other", "roomAdmin": True}) == (403, "permission_denied")
     assert post_request(create[0], b"[" * 60000, grant) == (400, "malformed")
@@ -209,7 +211,9 @@ def test_requests_need_a_valid_token_with_the_grant(deployment):
     assert post_request("Egress/ListEgress", b"{}", grant) == (501, "unimplemented")
     assert deployment.call_sdk("listRooms", ["guarded"]) == []
     # The Go and Python SDKs send protobuf.
-    status, body = post_request(create[0], b"\n\x06binary", grant, content_type="application/protobuf")
+    status, body = post_request(
+        create[0], b"\n\x06binary", grant, content_type="application/protobuf"
+    )
     assert status == 200 and b"\x12\x06binary" in body
 
 

@@ -15,7 +15,9 @@ import time
 import pytest
 import websocket
 
-from harness.local_cluster import LISTCAST, SOURCE_DIRECTORY, run_listcast, start_process, wait_until
+from harness.local_cluster import (
+    LISTCAST, SOURCE_DIRECTORY, run_listcast, start_process, wait_until
+)
 from livekit_clients import BrowserClient, LiveKitMeeting
 from meeting_page import ChromiumPage
 from test_backend import create_certificate
@@ -26,7 +28,7 @@ NODE_HOSTS = [f"10.9.0.{index}" for index in range(10, 30)]
 OTHER_HOST = "10.9.0.99"
 COOKIE = 0x2112A442
 ALLOCATE, CREATE_PERMISSION, SEND = 0x003, 0x008, 0x016
-USERNAME, INTEGRITY, ERROR, PEER, DATA, REALM, NONCE, TRANSPORT = 6, 8, 9, 0x12, 0x13, 0x14, 0x15, 0x19
+USERNAME, INTEGRITY, ERROR, PEER, DATA, REALM, NONCE, TRANSPORT = 6, 8, 9, 18, 19, 20, 21, 25
 
 
 def encode_attribute(kind, value):
@@ -46,13 +48,15 @@ class TurnClient:
         self.key = None
         self.credentials = b""
         challenge = self.send_request(ALLOCATE, encode_attribute(TRANSPORT, b"\x11\0\0\0"))
-        self.key = hashlib.md5(f"{username}:{challenge[REALM].decode()}:{credential}".encode()).digest()
+        realm = challenge[REALM].decode()
+        self.key = hashlib.md5(f"{username}:{realm}:{credential}".encode()).digest()
         self.credentials = encode_attribute(USERNAME, username.encode()) + b"".join(
             encode_attribute(kind, challenge[kind]) for kind in (REALM, NONCE)
         )
 
     def send_message(self, method, body, key=None):
-        header = struct.pack("!HHI", method, len(body) + (24 if key else 0), COOKIE) + os.urandom(12)
+        size = len(body) + (24 if key else 0)
+        header = struct.pack("!HHI", method, size, COOKIE) + os.urandom(12)
         if key:
             body += encode_attribute(INTEGRITY, hmac.digest(key, header + body, "sha1"))
         self.socket.sendall(header + body)
@@ -63,7 +67,7 @@ class TurnClient:
         body, attributes = self.socket.recv(size, socket.MSG_WAITALL), {}
         while body:
             kind, length = struct.unpack_from("!HH", body)
-            attributes[kind], body = body[4 : 4 + length], body[4 + length + -length % 4 :]
+            attributes[kind], body = body[4:4 + length], body[4 + length + -length % 4:]
         return attributes
 
     def get_error(self, method, body):
@@ -124,7 +128,8 @@ def test_member_is_relayed_only_to_the_gateways_client_ports(turn_cluster, names
     client = TurnClient(address, username, credential)
     assert client.allocate() == 0
 
-    hosts = {name: node["admin_address"].split(":")[0] for name, node in cluster.read_nodes().items()}
+    nodes = cluster.read_nodes()
+    hosts = {name: node["admin_address"].split(":")[0] for name, node in nodes.items()}
     for name, host in hosts.items():
         assert client.request_permission(host) == (0 if "gateway" in name else 403), name
     for host in (OTHER_HOST, TURN_HOST, "127.0.0.1", "0.0.0.0"):
@@ -135,7 +140,8 @@ def test_member_is_relayed_only_to_the_gateways_client_ports(turn_cluster, names
     for port, is_allowed in ((7999, True), (53, False)):
         with socket.socket(type=socket.SOCK_DGRAM) as peer:
             peer.bind((gateway_host, port))
-            client.send_message(SEND, encode_peer(gateway_host, port) + encode_attribute(DATA, b"x"))
+            body = encode_peer(gateway_host, port) + encode_attribute(DATA, b"x")
+            client.send_message(SEND, body)
             assert bool(select.select([peer], [], [], 5 if is_allowed else 0.3)[0]) == is_allowed
 
     cluster.run_command("cluster", "add-gateway", "site-0", OTHER_HOST)
@@ -144,11 +150,11 @@ def test_member_is_relayed_only_to_the_gateways_client_ports(turn_cluster, names
 
 @pytest.fixture
 def restricted_meeting(turn_cluster, namespace, livekit_packages):
-    rules = ["add table ip test", "add chain ip test output { type filter hook output priority 0 ; }"]
+    rules = ["add table ip test", "add chain ip test out { type filter hook output priority 0 ; }"]
     for gateway in turn_cluster.read_nodes("gateway").values():
         host, port = gateway["media_address"].split(":")
         # Only coturn sends from these ports.
-        rules.append(f"add rule ip test output ip daddr {host} th dport {port} th sport < 61000 drop")
+        rules.append(f"add rule ip test out ip daddr {host} th dport {port} th sport < 61000 drop")
     for rule in rules:
         namespace.run_command(f"nft {rule}")
     with LiveKitMeeting(turn_cluster, "call", livekit_packages) as meeting:
@@ -189,7 +195,8 @@ def test_browsers_that_reach_no_media_port_exchange_media_over_tls(restricted_me
     proxy.byte_count = 0
     threading.Thread(target=proxy.serve_forever, args=(0.05,), daemon=True).start()
     meeting.callback(proxy.shutdown)
-    proxy_flags = (f"--proxy-server={OTHER_HOST}:3128", f"--proxy-bypass-list={';'.join(NODE_HOSTS)}")
+    proxy_flags = (f"--proxy-server={OTHER_HOST}:3128",
+                   f"--proxy-bypass-list={';'.join(NODE_HOSTS)}")
     pat = meeting.join_call(start_page(meeting, *proxy_flags), "pat")
     ann = BrowserClient(start_page(meeting), meeting.page_url)
     ann.connect_room(meeting.get_url("site-1"), meeting.create_livekit_token("ann"))
