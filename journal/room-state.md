@@ -47,4 +47,10 @@ Tried with 0.5.0's program, on six calls and three replicas:
 ## Kicks and whole seconds
 
 LiveKit's tokens have no `iat`, and their `nbf` is the second of issue. Two tokens of one second are the same bytes, so no rule can revoke the one before a kick and admit the one after it.
-Rounding the kick down would spare an unused token. `RemoveParticipant` waits for the next second instead.
+Rounding the kick down would spare an unused token. `RemoveParticipant` waits for the next second instead, and so does any other kick of a member whose token had whole seconds.
+The requester waits, not the replica, whose HTTP threads also serve the monitor.
+
+## Messages from the backend
+
+`SendData` has no member to send it. A hidden member per message costs two writes and a seat, and a message in the roster goes to everyone with every later change.
+So the watched replicas push it, as they ask for tracks, and the requester repeats it until each recipient has confirmed. A replica keeps ids for 3 s and no payload.

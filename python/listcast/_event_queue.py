@@ -133,7 +133,10 @@ class EventQueue:
         with self._lock:
             for events in (self._retained, self._events):
                 for event in events.copy():
-                    if isinstance(event, DataMessage) and is_excluded(event.sender_identity):
+                    # No filter applies to the backend, whose id is 0.
+                    if not isinstance(event, DataMessage) or event.sender_id == 0:
+                        continue
+                    if is_excluded(event.sender_identity):
                         events.remove(event)
                 for index, event in enumerate(events.copy()):
                     if isinstance(event, Packet) and is_excluded(event.sender_identity):

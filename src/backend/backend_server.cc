@@ -73,6 +73,14 @@ BackendServer::BackendServer(const ApiConfig& config, directory::ReplicaOptions 
       return run_call_request(update);
     });
   }
+  add_route(Method::kPost, "/v1/send-data", "moderate", [this](const HttpRequest& request) {
+    try {
+      return http::make_json_response(
+          {{"unconfirmed", send_data(get_directory(), parse_data_request(request))}});
+    } catch (const HttpError& error) {
+      throw translate_error(error);
+    }
+  });
   server_.add_route({Method::kPost, kTwirpPattern}, [this](const HttpRequest& request) {
     return run_twirp_request(get_directory(), get_token_keys(), TwirpRequest::from_http(request));
   });

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <map>
 #include <mutex>
-#include <thread>
 
 #include "admin/visit_concurrently.h"
 #include "backend/bulk_read.pb.h"
@@ -28,16 +27,6 @@ constexpr size_t kBatchSize = 440;
 // Three quarters of a node's HTTP threads.
 constexpr size_t kMaxConcurrentBatchesPerNode = 24;
 constexpr std::chrono::milliseconds kListTimeout = 2s;
-constexpr Duration kFirstTrackPollDelay = 10ms;
-constexpr Duration kTrackTimeout = 1s;
-
-template <typename Message>
-Message parse_response(const http::HttpResponse& response) {
-  admin::check_status(response);
-  Message message;
-  if (!message.ParseFromString(response.body)) throw HttpError(502, "the response is malformed");
-  return message;
-}
 
 // The state of one bulk read. A node that has failed is not asked again.
 class CallReader {
@@ -250,45 +239,6 @@ Rosters read_calls(const DirectoryAdmin& directory, std::span<const std::string>
     calls.add_versions(0);
   }
   return reader.read_rosters(calls);
-}
-
-CallTracks read_tracks(const DirectoryAdmin& directory, const membership::Roster& roster) {
-  const TimePoint start_time = io::read_clock();
-  std::mutex mutex;
-  // The ages count back from `start_time`.
-  CallTracks tracks;
-  // Returns whether every member has answered.
-  const auto merge_answers = [&](const proto::CallTracks& answers) {
-    const std::lock_guard lock(mutex);
-    for (const proto::CallTracks::Member& member : answers.members()) {
-      const Duration age = 1ms * member.age_ms() - (io::read_clock() - start_time);
-      directory::MemberTracks& known = tracks[MemberId{member.id()}];
-      if (age < known.age) known = {age, membership::decode_tracks(member.tracks())};
-    }
-    return std::ranges::all_of(roster.members, [&](const membership::Member& member) {
-      return tracks[member.id].age <= 0s;
-    });
-  };
-  const std::vector<size_t> nodes =
-      membership::get_call_nodes(*directory.cluster, roster.call_name);
-  admin::visit_concurrently(nodes.size(), [&](size_t index) {
-    const admin::AdminClient client = directory.make_client(nodes[index], kHealthCheckTimeout);
-    const http::QueryParameters query = {{"call", roster.call_name},
-                                         {"call_id", std::to_string(to_integer(roster.call_id))}};
-    try {
-      for (Duration delay = kFirstTrackPollDelay;
-           !merge_answers(parse_response<proto::CallTracks>(
-               client.send_request(Method::kGet, "/v1/call-tracks", query))) &&
-           io::read_clock() < start_time + kTrackTimeout;
-           delay = std::min(2 * delay, directory::kTrackRequestInterval)) {
-        std::this_thread::sleep_for(delay);
-      }
-    } catch (const HttpError&) {
-      // Each member watches a majority, so another replica reaches it.
-      return;
-    }
-  });
-  return tracks;
 }
 
 }  // namespace listcast::backend

@@ -36,10 +36,4 @@ CallPage list_calls(const DirectoryAdmin& directory, const std::string& after_na
 std::vector<std::optional<membership::Roster>> read_calls(const DirectoryAdmin& directory,
                                                           std::span<const std::string> names);
 
-using CallTracks = std::map<MemberId, directory::MemberTracks>;
-
-// Asks the members of `roster` for their tracks. One that does not answer within a second has those
-// of its previous answer, if any.
-CallTracks read_tracks(const DirectoryAdmin& directory, const membership::Roster& roster);
-
 }  // namespace listcast::backend

@@ -1,5 +1,6 @@
 #include "backend/call_request.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
@@ -105,6 +106,12 @@ std::string send_to_replica(const DirectoryAdmin& directory, const directory::Ad
                               fmt::join(failures, "\n  ")));
 }
 
+void wait_for_next_issue_time() {
+  const WallTime now = io::read_wall_clock();
+  std::this_thread::sleep_for(std::chrono::floor<std::chrono::seconds>(now) + 1s - now +
+                              kIssueTimeMargin);
+}
+
 }  // namespace
 
 DirectoryAdmin DirectoryAdmin::from_node(const directory::ReplicaOptions& node,
@@ -132,6 +139,7 @@ nlohmann::json send_call_request(const DirectoryAdmin& directory,
   nlohmann::json roster = nlohmann::json::parse(send_to_replica(directory, request, {}), nullptr,
                                                 /*allow_exceptions=*/false);
   if (!roster.is_object()) throw HttpError(502, "the directory's answer is no roster");
+  if (roster.erase(kWholeSecondTokenField) > 0) wait_for_next_issue_time();
   return roster;
 }
 
@@ -143,10 +151,11 @@ membership::Roster fetch_roster(const DirectoryAdmin& directory,
   return std::move(*roster);
 }
 
-void wait_for_next_issue_time() {
-  const WallTime now = io::read_wall_clock();
-  std::this_thread::sleep_for(std::chrono::floor<std::chrono::seconds>(now) + 1s - now +
-                              kIssueTimeMargin);
+void kick_with_whole_second_tokens(const DirectoryAdmin& directory, const std::string& call_name,
+                                   const std::string& identity) {
+  // A kick of a non-member throws, and revokes too.
+  const absl::Cleanup wait = wait_for_next_issue_time;
+  send_to_replica(directory, {Action::kKick, call_name, identity}, {});
 }
 
 }  // namespace listcast::backend

@@ -41,8 +41,23 @@ nlohmann::json send_call_request(const DirectoryAdmin& directory,
 membership::Roster fetch_roster(const DirectoryAdmin& directory,
                                 const directory::AdminRequest& request);
 
-// LiveKit's tokens have their issue time in whole seconds. This returns once one that is minted now
-// counts as later than a kick that has just been saved.
-void wait_for_next_issue_time();
+// Set in the admin API's answer to a kick. See AdminResult::has_whole_second_token.
+inline constexpr const char* kWholeSecondTokenField = "has_whole_second_token";
+
+// A kick for a backend whose tokens have their issue time in whole seconds, as LiveKit's do. It
+// returns or throws once a token that is minted then counts as later. send_call_request does that
+// if the member's token shows the need.
+void kick_with_whole_second_tokens(const DirectoryAdmin& directory, const std::string& call_name,
+                                   const std::string& identity);
+
+// Throws http::HttpError unless `response` has a success status and a protobuf `Message`.
+template <typename Message>
+Message parse_response(const http::HttpResponse& response) {
+  admin::check_status(response);
+  Message message;
+  if (!message.ParseFromString(response.body))
+    throw http::HttpError(502, "the response is malformed");
+  return message;
+}
 
 }  // namespace listcast::backend

@@ -9,6 +9,7 @@
 
 #include "admin/admin_server.h"
 #include "backend/call_reader.h"
+#include "backend/member_polls.h"
 #include "io/clock.h"
 #include "listcast/types.h"
 #include "livekit/descriptions.h"
@@ -170,9 +171,7 @@ class RoomService {
       const api::RoomParticipantIdentity& request) const {
     require_admin_grant(request.room());
     spdlog::info("the RoomService kicks {:?} from call {:?}", request.identity(), request.room());
-    // A kick of a non-member revokes too.
-    const absl::Cleanup wait = wait_for_next_issue_time;
-    send_call_request(directory_, {Action::kKick, request.room(), request.identity()});
+    kick_with_whole_second_tokens(directory_, request.room(), request.identity());
     return {};
   }
 
@@ -209,6 +208,31 @@ class RoomService {
         directory_, {Action::kUpdateMember, request.room(), request.identity(), {update}});
     return describe_participant(get_member(roster, request.identity()),
                                 read_tracks(directory_, roster));
+  }
+
+  api::SendDataResponse send_message(const api::SendDataRequest& request) const {
+    require_admin_grant(request.room());
+    const auto& identities = request.destination_identities();
+    DataRequest data{request.room(),
+                     request.topic(),
+                     request.data(),
+                     {identities.begin(), identities.end()},
+                     request.kind() == api::DataPacket::RELIABLE};
+    if (const auto& sids = request.destination_sids(); !sids.empty()) {
+      const Roster roster = fetch_roster(directory_, {Action::kShow, request.room()});
+      for (const Member& member : roster.members) {
+        if (std::ranges::count(sids, livekit::format_participant_sid(to_integer(member.id))) > 0)
+          data.recipients.insert(member.identity);
+      }
+      if (data.recipients.empty()) return {};
+    }
+    // An error would make the caller repeat the message for all recipients.
+    if (const auto unconfirmed = send_data(directory_, data);
+        data.is_reliable && !unconfirmed.empty()) {
+      spdlog::warn("{} recipients in call {:?} have not confirmed a data message",
+                   unconfirmed.size(), request.room());
+    }
+    return {};
   }
 
  private:
@@ -273,6 +297,7 @@ const MethodHandler& get_handler(std::string_view method) {
       {"GetParticipant", make_handler(&RoomService::get_participant)},
       {"RemoveParticipant", make_handler(&RoomService::remove_participant)},
       {"MutePublishedTrack", make_handler(&RoomService::mute_track)},
+      {"SendData", make_handler(&RoomService::send_message)},
       {"UpdateParticipant", make_handler(&RoomService::update_participant)}};
   const auto entry = method.starts_with(kServicePrefix)
                          ? kHandlers.find(method.substr(kServicePrefix.size()))

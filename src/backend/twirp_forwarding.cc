@@ -52,7 +52,8 @@ http::HttpResponse forward_twirp_request(const cluster::ClusterConfig& cluster,
   std::vector<const cluster::DirectoryNode*> nodes;
   for (const cluster::DirectoryNode& node : cluster.directories) nodes.push_back(&node);
   std::ranges::shuffle(nodes, random);
-  std::ranges::stable_partition(nodes, [&](const auto* node) { return node->site == site; });
+  std::stable_partition(nodes.begin(), nodes.end(),
+                        [&](const auto* node) { return node->site == site; });
   nodes.resize(std::min(nodes.size(), kMaxAttemptCount));
   const std::string nonce = absl::BytesToHexString(std::string(as_text(random.generate_key())));
   const std::string body = seal_request(derive_request_key(gateway_key, nonce), request);

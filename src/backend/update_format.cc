@@ -1,5 +1,6 @@
 #include "backend/update_format.h"
 
+#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
@@ -142,16 +143,42 @@ json format_call_update(const directory::CallUpdate& update) {
   return body;
 }
 
+json parse_object(const std::string& text) {
+  json body = text.empty() ? json::object() : json::parse(text, nullptr, false);
+  if (!body.is_object()) throw HttpError(400, "the body must be a JSON object");
+  return body;
+}
+
 }  // namespace
 
-directory::AdminRequest parse_update_request(Action action, const http::HttpRequest& request) {
+void check_body_digest(const http::HttpRequest& request) {
   if (request.query.contains("digest") &&
       request.query.at("digest") != compute_body_digest(request.body)) {
     throw HttpError(400, "parameter 'digest' does not match the body");
   }
-  json body = request.body.empty() ? json::object() : json::parse(request.body, nullptr, false);
-  if (!body.is_object()) throw HttpError(400, "the body must be a JSON object");
-  FieldReader reader(std::move(body));
+}
+
+DataRequest parse_data_request(const http::HttpRequest& request) {
+  FieldReader reader(parse_object(request.body));
+  DataRequest result{request.get_parameter("call"), reader.take_text("topic").value_or("")};
+  const std::optional<std::string> text = reader.take_text("text");
+  const std::optional<std::string> base64 = reader.take_text("base64");
+  const auto recipients = reader.take_field("recipients", json::value_t::array, "a list");
+  reader.check_no_field_remains();
+  if (text.has_value() == base64.has_value()) reject_field("text", "present unless 'base64' is");
+  result.payload = text.value_or("");
+  if (base64 && !absl::Base64Unescape(*base64, &result.payload)) reject_field("base64", "Base64");
+  if (!recipients) return result;
+  // An empty list would otherwise address everyone.
+  if (recipients->empty() || !std::ranges::all_of(*recipients, &json::is_string))
+    reject_field("recipients", "a list of one or more identities");
+  result.recipients = recipients->get<std::set<std::string>>();
+  return result;
+}
+
+directory::AdminRequest parse_update_request(Action action, const http::HttpRequest& request) {
+  check_body_digest(request);
+  FieldReader reader(parse_object(request.body));
   directory::AdminRequest result{action, request.get_parameter("call")};
   if (action == Action::kUpdateMember) {
     result.identity = request.get_parameter("identity");

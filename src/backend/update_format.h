@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "backend/member_polls.h"
 #include "directory/replica.h"
 #include "http/message.h"
 
@@ -29,5 +30,10 @@ directory::AdminRequest parse_update_request(directory::AdminRequest::Action act
 std::string serialize_update(const directory::AdminRequest& request);
 // The admin API's signature covers no body, so the query of a signed request has this digest.
 std::string compute_body_digest(std::string_view body);
+// Throws http::HttpError 400 if the request has the digest of another body.
+void check_body_digest(const http::HttpRequest& request);
+
+// For POST /v1/send-data. Throws as parse_update_request does.
+DataRequest parse_data_request(const http::HttpRequest& request);
 
 }  // namespace listcast::backend

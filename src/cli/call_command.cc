@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "backend/call_request.h"
+#include "backend/member_polls.h"
 #include "cli/check_name.h"
 #include "cli/common_options.h"
 #include "cli/profile_options.h"
@@ -222,6 +223,36 @@ class MuteCommand final : public UpdateCommand {
   }
 };
 
+class SendCommand final : public Command {
+ public:
+  void add_options(CLI::App& app) override {
+    app.add_option("call", request_.call_name, "Call name")->type_name("NAME")->required();
+    app.add_option("text", request_.payload, "The payload")->type_name("TEXT")->required();
+    app.add_option("--topic", request_.topic, "The message's topic")->type_name("TEXT");
+    app.add_option("--to", request_.recipients, "A recipient's identity (default: all members)")
+        ->type_name("NAME")
+        ->allow_extra_args(false);
+    options_.add_all_options(app);
+  }
+
+  ExitCode run_command() override {
+    const auto config = std::make_shared<const cluster::ClusterConfig>(options_.load_config());
+    check_name("call", request_.call_name);
+    const Names unconfirmed = backend::send_data({config, options_.load_admin_token()}, request_);
+    options_.print_result(
+        {{"unconfirmed", unconfirmed}},
+        unconfirmed.empty()
+            ? "Delivered\n"
+            : escape_text(fmt::format("Not confirmed by {}", fmt::join(unconfirmed, ", "))) + "\n");
+    return unconfirmed.empty() ? ExitCode::kSuccess : ExitCode::kFailure;
+  }
+
+ private:
+  CommonOptions options_;
+  backend::DataRequest request_;
+};
+
+const Registration<SendCommand> kSend("call send", "Send a data message to a call's members");
 const Registration<UpdateCallCommand<AdminRequest::Action::kCreate>> kCreate(
     "call create", "Start a call before its first join, with metadata and limits");
 const Registration<UpdateCallCommand<AdminRequest::Action::kUpdateCall>> kUpdate(

@@ -389,6 +389,10 @@ void ClientCore::Implementation::process_events(TimePoint now) {
         events_.push_event(to_public_reason(removal->reason));
       } else if (std::holds_alternative<membership::DirectoryUnreachable>(*event)) {
         membership.media_session->resend_state(now);
+      } else if (const auto* message = std::get_if<membership::BackendMessage>(&*event)) {
+        events_.push_event(
+            DataMessage{.topic = message->topic,
+                        .payload = {message->payload.begin(), message->payload.end()}});
       } else if (std::holds_alternative<membership::TicketChanged>(*event)) {
         if (membership.is_joined) membership.media_session->apply_ticket(now);
       } else if (std::holds_alternative<membership::AddressChanged>(*event)) {

@@ -469,15 +469,18 @@ OperationResult CallRecord::apply_removal(const Operation& operation) {
   const RemovalReason reason = operation.kind == Kind::kKick  ? RemovalReason::kKicked
                                : operation.kind == Kind::kEnd ? RemovalReason::kCallEnded
                                                               : RemovalReason::kExpired;
+  OperationResult result{.status = Status::kSaved, .is_change = true};
   if (operation.kind == Kind::kKick) {
     begin_change();
     for (const proto::MemberSecret& secret : value_.members()) {
       if (MemberId{secret.member_id()} != selected.front()) continue;
       revoke_tokens(value_, hash_identity(operation.member.identity), secret.token(), clock_);
+      const int64_t issue_ms = secret.token().issue_ms();
+      result.has_whole_second_token = issue_ms != 0 && issue_ms % 1000 == 0;
     }
   }
   for (const MemberId id : selected) remove_member(id, reason, operation.requester);
-  return {.status = Status::kSaved, .is_change = true};
+  return result;
 }
 
 // A member could otherwise escape its kick by leaving, and join again with the same token.

@@ -193,6 +193,8 @@ void ClientService::handle_record(TimePoint /*now*/, link::Session& session, uin
       client.track_time = context_.now;
       client.tracks = membership::decode_tracks(request.tracks());
     }
+    if (request.has_backend_message_id() && client.messages.contains(request.backend_message_id()))
+      client.messages[request.backend_message_id()].is_confirmed = true;
     watches_.handle_poll(client, request);
   } else {
     submit_request(client, request);

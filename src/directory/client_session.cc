@@ -14,6 +14,8 @@ constexpr size_t kMaxBurstSize = 2400;
 constexpr double kMaxBitRate = 4e6;
 constexpr double kMinBitRate = 250e3;
 constexpr Duration kMaxPacingBacklog = 200ms;
+// The largest backend message then takes less than that backlog, so it displaces no roster.
+constexpr double kMessageBitRate = 1e6;
 
 bool needs_pacing(const ClientSession& client, size_t response_size) {
   return response_size > kMaxBurstSize && client.accepts_chunks;
@@ -29,6 +31,18 @@ bool update_pacing_rate(TimePoint now, ClientSession& client, bool is_repetition
                                : std::clamp(client.bits_per_second * (is_confirmed ? 1.25 : 0.25),
                                             kMinBitRate, kMaxBitRate);
   return true;
+}
+
+void send_chunks(TimePoint now, ClientSession& client, const std::string& bytes,
+                 double bits_per_second) {
+  client.pacing_end =
+      std::max(client.pacing_end, now) +
+      std::chrono::duration_cast<Duration>(1.0s * (8.0 * bytes.size() / bits_per_second));
+  client.link->set_pacing_rate(now, bits_per_second);
+  for (const auto& chunk : membership::split_response(bytes)) {
+    client.link->send_record(now, membership::kChunkRecordType, {},
+                             Payload(as_bytes(chunk.SerializeAsString())), {.is_priority = false});
+  }
 }
 
 }  // namespace
@@ -82,19 +96,23 @@ void send_response(TimePoint now, ClientSession& client,
   if (now + (is_repetition ? 0s : kMaxPacingBacklog) < client.pacing_end) return;
   client.paced_version = response.roster_version();
   const bool starts_probe = update_pacing_rate(now, client, is_repetition);
-  client.pacing_end =
-      std::max(client.pacing_end, now) +
-      std::chrono::duration_cast<Duration>(1.0s * (8.0 * bytes.size() / client.bits_per_second));
+  send_chunks(now, client, bytes, client.bits_per_second);
   if (starts_probe) {
     client.probe_version = client.paced_version;
     client.probe_deadline =
         client.pacing_end + client.link->get_statistics().smoothed_rtt + kMaxPacingBacklog;
   }
-  client.link->set_pacing_rate(now, client.bits_per_second);
-  for (const auto& chunk : membership::split_response(bytes)) {
-    client.link->send_record(now, membership::kChunkRecordType, {},
-                             Payload(as_bytes(chunk.SerializeAsString())), {.is_priority = false});
+}
+
+bool send_message_response(TimePoint now, ClientSession& client,
+                           const membership::proto::Response& response) {
+  if (!needs_pacing(client, response.ByteSizeLong())) {
+    send_response(now, client, response);
+    return true;
   }
+  if (now < client.pacing_end) return false;
+  send_chunks(now, client, response.SerializeAsString(), kMessageBitRate);
+  return true;
 }
 
 void send_acknowledgement(TimePoint now, ClientSession& client,

@@ -40,6 +40,13 @@ struct ClientSession {
   std::optional<TimePoint> track_time;
   std::vector<membership::TrackSummary> tracks;
 
+  struct MessageState {
+    TimePoint send_time;
+    bool is_confirmed = false;
+  };
+  // The recent backend messages, by id.
+  std::map<uint64_t, MessageState> messages;
+
   bool is_watching = false;
   bool needs_ticket_keys = false;
   bool accepts_chunks = false;
@@ -70,6 +77,11 @@ void request_reconnection(DatagramSink& sink, const Register& entry,
 // Paces a large response, and drops it while earlier ones are waiting. The client asks again.
 void send_response(TimePoint now, ClientSession& client,
                    const membership::proto::Response& response);
+
+// Returns false, having sent nothing, if `response` is large and another one is being paced. It
+// leaves the rosters' rate unchanged.
+bool send_message_response(TimePoint now, ClientSession& client,
+                           const membership::proto::Response& response);
 
 // Sends the answer to a member's saved change. It omits a roster that was already sent or would
 // have to wait, and follows the rosters that are being paced. The member's watch delivers the rest.

@@ -125,6 +125,8 @@ struct OperationResult {
   bool is_change = false;
   // The state after the operation. Set unless the operation timed out or was not admitted.
   CommitPointer commit;
+  // See AdminResult.
+  bool has_whole_second_token = false;
 };
 
 using ResultCallback = std::function<void(const OperationResult&)>;

@@ -90,7 +90,20 @@ AdminResult make_admin_result(Operation::Kind kind, const OperationResult& resul
                             : result.status == OperationResult::Status::kSaved;
   membership::Roster roster = decode_value(value);
   if (std::ssize(roster.members) != value.members_size()) return {Status::kUnavailable};
-  return {is_found ? Status::kSaved : Status::kNotFound, std::move(roster)};
+  return {is_found ? Status::kSaved : Status::kNotFound,
+          std::move(roster),
+          {},
+          result.has_whole_second_token};
+}
+
+// Returns the latest accepted value of the call, or null unless it is the instance `call_id`.
+const proto::CallValue* find_instance(NodeContext& context, const std::string& call_name,
+                                      CallId call_id) {
+  Shard* shard = context.find_call_shard(call_name);
+  const Register* entry = shard != nullptr ? shard->find_register(call_name) : nullptr;
+  if (entry == nullptr || !entry->value || CallId{entry->value->call_id()} != call_id)
+    return nullptr;
+  return &*entry->value;
 }
 
 }  // namespace
@@ -592,10 +605,20 @@ std::optional<std::string> Replica::find_committed_roster(const std::string& cal
 
 std::map<MemberId, MemberTracks> Replica::poll_tracks(TimePoint now, const std::string& call_name,
                                                       CallId call_id) {
-  Shard* shard = implementation_->advance_time(now).context_.find_call_shard(call_name);
-  const Register* entry = shard != nullptr ? shard->find_register(call_name) : nullptr;
-  if (entry == nullptr || !entry->value || CallId{entry->value->call_id()} != call_id) return {};
-  return implementation_->watches_.poll_tracks(call_name, *entry->value);
+  const auto* value =
+      find_instance(implementation_->advance_time(now).context_, call_name, call_id);
+  if (value == nullptr) return {};
+  return implementation_->watches_.poll_tracks(call_name, *value);
+}
+
+std::set<MemberId> Replica::push_message(TimePoint now, const std::string& call_name,
+                                         CallId call_id,
+                                         const membership::proto::BackendMessage& message,
+                                         const std::set<MemberId>& recipients) {
+  const auto* value =
+      find_instance(implementation_->advance_time(now).context_, call_name, call_id);
+  if (value == nullptr) return {};
+  return implementation_->watches_.push_message(call_name, *value, message, recipients);
 }
 
 RecoveredShards Replica::list_recovered_shards() const {

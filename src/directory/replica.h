@@ -18,6 +18,10 @@
 #include "membership/request_result.h"
 #include "membership/roster.h"
 
+namespace listcast::membership::proto {
+class BackendMessage;
+}  // namespace listcast::membership::proto
+
 namespace listcast::directory {
 
 struct ReplicaOptions {
@@ -84,6 +88,8 @@ struct AdminResult {
   // For kSaved and kNotFound, the roster after the request.
   membership::Roster roster;
   membership::RefusalReason reason{};
+  // The issue time of the kicked member's token has no fraction of a second.
+  bool has_whole_second_token = false;
 };
 
 // A replica asks a member for its tracks at most this often.
@@ -277,6 +283,11 @@ class Replica {
   // returns their earlier answers.
   std::map<MemberId, MemberTracks> poll_tracks(TimePoint now, const std::string& call_name,
                                                CallId call_id);
+  // Sends `message` to those `recipients` that watch this replica and have not confirmed it, at
+  // most once per round trip, and returns those that have.
+  std::set<MemberId> push_message(TimePoint now, const std::string& call_name, CallId call_id,
+                                  const membership::proto::BackendMessage& message,
+                                  const std::set<MemberId>& recipients);
   RecoveredShards list_recovered_shards() const;
   // Returns those of `call_ids` that this node knows, also from local state.
   std::vector<CallInstance> find_instances(const std::vector<CallId>& call_ids) const;

@@ -31,6 +31,8 @@ constexpr Duration kRepairDelay = 900ms;
 constexpr size_t kMaxWatcherCount = 256;
 // After a restore all members reconnect at once, and their own requests go first.
 constexpr size_t kMaxConfirmationBacklog = 256;
+// Longer than the backend waits for a confirmation.
+constexpr Duration kMessageStateLifetime = 3s;
 
 // A watcher that is still joining gets its first roster with the answer to its join.
 void observe_join(ClientSession& client, const proto::CallValue& committed_value) {
@@ -40,6 +42,13 @@ void observe_join(ClientSession& client, const proto::CallValue& committed_value
              departure != nullptr && departure->member_id() != 0) {
     client.roster_version = departure->version() - 1;
   }
+}
+
+membership::proto::Response make_unsolicited_push() {
+  membership::proto::Response response;
+  response.set_is_push(true);
+  response.set_is_unsolicited(true);
+  return response;
 }
 
 bool is_behind(const ClientSession& client, uint64_t version) {
@@ -210,9 +219,7 @@ std::map<MemberId, MemberTracks> WatchService::poll_tracks(const std::string& ca
     if (member == nullptr) continue;
     if (context_.now >= client->track_request_time + kTrackRequestInterval) {
       client->track_request_time = context_.now;
-      membership::proto::Response request;
-      request.set_is_push(true);
-      request.set_is_unsolicited(true);
+      membership::proto::Response request = make_unsolicited_push();
       request.set_requests_tracks(true);
       send_watch_response(*client, std::move(request));
     }
@@ -222,6 +229,34 @@ std::map<MemberId, MemberTracks> WatchService::poll_tracks(const std::string& ca
       answer = {age, client->tracks};
   }
   return answers;
+}
+
+std::set<MemberId> WatchService::push_message(const std::string& call_name,
+                                              const proto::CallValue& value,
+                                              const membership::proto::BackendMessage& message,
+                                              const std::set<MemberId>& recipients) {
+  const TimePoint now = context_.now;
+  std::set<MemberId> confirmations;
+  for (ClientSession* client : get_watchers(call_name)) {
+    const proto::MemberSecret* member = find_member(value, client->incarnation);
+    if (member == nullptr || !recipients.contains(MemberId{member->member_id()})) continue;
+    std::erase_if(client->messages, [&](const auto& entry) {
+      return now > entry.second.send_time + kMessageStateLifetime;
+    });
+    const auto entry = client->messages.find(message.id());
+    const bool is_new = entry == client->messages.end();
+    if (!is_new && entry->second.is_confirmed) {
+      confirmations.insert(MemberId{member->member_id()});
+      continue;
+    }
+    const Duration interval = client->link->get_statistics().smoothed_rtt + kPushMargin;
+    if (!is_new && now < entry->second.send_time + interval) continue;
+    membership::proto::Response response = make_unsolicited_push();
+    *response.mutable_backend_message() = message;
+    if (send_message_response(now, *client, add_watch_fields(*client, std::move(response))))
+      client->messages[message.id()].send_time = now;
+  }
+  return confirmations;
 }
 
 void WatchService::announce_ticket_keys() {
@@ -254,15 +289,20 @@ void WatchService::store_address(const ClientSession& client) {
                              membership::encode_address(client.link->get_peer_address()));
 }
 
-void WatchService::send_watch_response(ClientSession& client,
-                                       membership::proto::Response response) {
+membership::proto::Response WatchService::add_watch_fields(ClientSession& client,
+                                                           membership::proto::Response response) {
   response.set_ticket_key_id(context_.options.keys.ticket.front().id);
   for (const cluster::SecretKey& key : context_.options.keys.ticket)
     response.mutable_ticket_key_ids()->push_back(static_cast<char>(key.id));
   client.needs_ticket_keys = false;
   response.set_lacks_majority(!network_.has_majority(*client.shard));
   response.set_unavailable_replicas(network_.get_unavailable_slots(*client.shard));
-  send_response(context_.now, client, response);
+  return response;
+}
+
+void WatchService::send_watch_response(ClientSession& client,
+                                       membership::proto::Response response) {
+  send_response(context_.now, client, add_watch_fields(client, std::move(response)));
 }
 
 void WatchService::push_commit(ClientSession& client, const Commit& commit, bool is_poll_answer) {

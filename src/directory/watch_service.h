@@ -34,6 +34,10 @@ class WatchService {
   // See Replica::poll_tracks.
   std::map<MemberId, MemberTracks> poll_tracks(const std::string& call_name,
                                                const proto::CallValue& value);
+  // See Replica::push_message.
+  std::set<MemberId> push_message(const std::string& call_name, const proto::CallValue& value,
+                                  const membership::proto::BackendMessage& message,
+                                  const std::set<MemberId>& recipients);
   // Tells the watchers once, without waiting for their polls.
   void announce_ticket_keys();
   void handle_timeout();
@@ -52,6 +56,8 @@ class WatchService {
   // Stores that the watchers of the client's call have been heard since a restore.
   void confirm_watchers(const ClientSession& client);
   void store_address(const ClientSession& client);
+  membership::proto::Response add_watch_fields(ClientSession& client,
+                                               membership::proto::Response response);
   void send_watch_response(ClientSession& client, membership::proto::Response response);
   void push_commit(ClientSession& client, const Commit& commit, bool is_poll_answer);
   void schedule_push(ClientSession& client, TimePoint time);

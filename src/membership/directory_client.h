@@ -31,11 +31,16 @@ struct MemberRemoved {
 // No majority of the replicas has answered for 25 s. Send something to every other member, so that
 // their polls keep this one from expiring.
 struct DirectoryUnreachable {};
+// A data message from the backend, reported once.
+struct BackendMessage {
+  std::string topic;
+  std::string payload;
+};
 
 // A saved join reports RequestResult, then RosterChanged. If the member was removed before the
 // answer arrived, it has no ticket and MemberRemoved follows instead.
 using DirectoryEvent = std::variant<RequestResult, RosterChanged, TicketChanged, AddressChanged,
-                                    MemberRemoved, DirectoryUnreachable>;
+                                    MemberRemoved, DirectoryUnreachable, BackendMessage>;
 
 struct JoinParameters {
   // Names the call and the identity.

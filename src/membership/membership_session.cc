@@ -26,6 +26,8 @@ constexpr Duration kMaxRenewalDelay = 2h;
 constexpr Duration kMaxRotationDelay = 60s;
 // Above the longest poll interval, and below kHeardDuration.
 constexpr Duration kUnreachableReportInterval = 25s;
+// A backend message is repeated for 2 s, so this allows for 2,000 per second.
+constexpr size_t kMaxMessageIdCount = 4096;
 
 // See RequestTracker::release_held_requests.
 bool is_serialized(std::optional<Operation> operation) {
@@ -524,7 +526,18 @@ void MembershipSession::handle_response(TimePoint now, size_t rank,
   acknowledgement.set_lists_tracks(response.requests_tracks());
   if (response.requests_tracks() && track_source_)
     encode_tracks(track_source_(), *acknowledgement.mutable_tracks());
+  if (response.has_backend_message()) {
+    acknowledgement.set_backend_message_id(response.backend_message().id());
+    report_message(response.backend_message());
+  }
   connections_.send_request(now, rank, acknowledgement);
+}
+
+void MembershipSession::report_message(const proto::BackendMessage& message) {
+  if (std::ranges::count(message_ids_, message.id()) > 0) return;
+  if (message_ids_.size() == kMaxMessageIdCount) message_ids_.erase(message_ids_.begin());
+  message_ids_.push_back(message.id());
+  events_.emplace_back(BackendMessage{message.topic(), message.payload()});
 }
 
 // A recovered replica checks the token only of an incarnation that it does not know, and one

@@ -60,6 +60,7 @@ class MembershipSession final : ReplicaConnections::Listener, RequestTracker::Li
   void release_next_request(TimePoint now);
 
   // Ends the incarnation and resolves its pending requests.
+  void report_message(const proto::BackendMessage& message);
   void finish_membership(TimePoint now);
   void handle_removal(TimePoint now, RemovalReason reason, RosterVersion version,
                       const Roster& latest_roster);
@@ -126,6 +127,8 @@ class MembershipSession final : ReplicaConnections::Listener, RequestTracker::Li
   Locators locators_;
   TimePoint locator_refresh_time_ = kNever;
   TrackSummarySource track_source_;
+  // Of the latest backend messages, the oldest first.
+  std::vector<uint64_t> message_ids_;
   HeardMemberSource heard_member_source_;
   TimePoint unreachable_report_time_ = kNever;
 };

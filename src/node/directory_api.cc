@@ -12,10 +12,12 @@
 #include "backend/bulk_read.pb.h"
 #include "backend/call_reader.h"
 #include "backend/json_format.h"
+#include "backend/member_polls.h"
 #include "backend/twirp_forwarding.h"
 #include "backend/update_format.h"
 #include "cluster/key_roles.h"
 #include "io/clock.h"
+#include "listcast/types.h"
 #include "membership/roster_codec.h"
 #include "node/directory_disk_api.h"
 #include "telemetry/published_verdict.h"
@@ -365,6 +367,23 @@ HttpResponse list_tracks(const DirectoryAccess& access, const HttpRequest& reque
   return make_binary_response(response);
 }
 
+HttpResponse push_message(const DirectoryAccess& access, const HttpRequest& request) {
+  const std::string& call_name = request.get_parameter("call");
+  const CallId call_id{request.get_integer_parameter("call_id", UINT64_MAX)};
+  backend::check_body_digest(request);
+  backend::proto::MessagePush push;
+  if (!push.ParseFromString(request.body) || push.message().ByteSizeLong() > 2 * kMaxDataBytes)
+    throw HttpError(400, "the body is no valid MessagePush");
+  std::set<MemberId> members;
+  for (const uint32_t id : push.member_ids()) members.insert(MemberId{id});
+  visit_replica(access, [&](auto& replica) {
+    members = replica.push_message(io::read_clock(), call_name, call_id, push.message(), members);
+  });
+  backend::proto::MessagePush response;
+  for (const MemberId id : members) response.add_member_ids(to_integer(id));
+  return make_binary_response(response);
+}
+
 HttpResponse run_forwarded_request(const DirectoryAccess& access, const HttpRequest& request) {
   static std::counting_semaphore<> permits{backend::kMaxTwirpRequestCount};
   if (!permits.try_acquire()) throw HttpError(503, "too many Twirp requests are in progress");
@@ -388,6 +407,12 @@ HttpError make_not_found_error(const AdminRequest& request, const membership::Ro
   return {404, message, has_ended ? "call_ended" : "not_found"};
 }
 
+json format_saved_result(const AdminResult& result) {
+  json roster = format_roster(result.roster);
+  if (result.has_whole_second_token) roster[backend::kWholeSecondTokenField] = true;
+  return roster;
+}
+
 HttpResponse run_admin_request(const DirectoryAccess& access, const AdminRequest& request,
                                const http::QueryParameters& query) {
   const AdminResult result = run_admin_requests(access, {request}).front();
@@ -395,7 +420,7 @@ HttpResponse run_admin_request(const DirectoryAccess& access, const AdminRequest
     case AdminResult::Status::kSaved:
       if (query.contains("format") && query.at("format") == "binary")
         return {.body = encode_roster(result.roster), .content_type = "application/x-protobuf"};
-      return admin::make_json_response(format_roster(result.roster));
+      return admin::make_json_response(format_saved_result(result));
     case AdminResult::Status::kNotFound:
       throw make_not_found_error(request, result.roster);
     case AdminResult::Status::kRefused:
@@ -466,6 +491,7 @@ std::unique_ptr<admin::AdminServer> start_directory_api(const SocketAddress& add
     });
   }
   server->add_route(Method::kGet, "/v1/call-tracks", std::bind_front(list_tracks, access));
+  server->add_route(Method::kPost, "/v1/call-messages", std::bind_front(push_message, access));
   server->add_gateway_route(Method::kPost, backend::kForwardedTwirpPath,
                             std::bind_front(run_forwarded_request, access));
   server->set_privileged_tokens(cluster::list_peer_tokens(keys));

@@ -209,6 +209,11 @@ def test_room_state_needs_its_scopes_and_reaches_the_members(
     while (event := client.read_event(listcast.Roster, timeout=2)).version < roster["version"]:
         pass
     assert event.metadata == "büdget"
+    body = json.dumps({"base64": "AP8=", "recipients": ["ann", "bob"]})
+    path = "/v1/send-data?call=a"
+    assert deployment.send_request("POST", path, READ_SECRET, body=body)[0] == 403
+    assert deployment.send_request("POST", path, body=body) == (200, {"unconfirmed": ["bob"]})
+    assert client.read_event(listcast.DataMessage, timeout=2).payload == b"\0\xff"
     with pytest.raises(listcast.ListcastError, match="full"):
         deployment.join_call(context, "a", "bob")
 

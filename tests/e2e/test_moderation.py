@@ -70,6 +70,13 @@ def test_both_clients_see_profiles_and_room_metadata(call):
                 (member) => {profile}.name === "Zoë" && {profile}.attributes.a === "1")""")
 
 
+def test_backend_message_reaches_both_clients(call):
+    call.pat.run_script("room.on('dataReceived', (message) => (window.received = message))")
+    call.backend.run_script("await rooms.sendData('standup', Uint8Array.of(65), 0, {topic: 't'})")
+    assert wait_until(lambda: call.ann.list_texts("", "t")) == ["A"]
+    call.pat.wait_for_script("return window.received?.payload[0] === 65 && !received.identity")
+
+
 def test_client_that_unmutes_itself_is_not_heard(call):
     set_microphone_muted(call, "ann", True)
     deadline = time.monotonic() + 2

@@ -179,15 +179,44 @@ def test_sdk_mutes_and_updates_a_participant(deployment):
 
 
 def test_kick_revokes_the_old_token_and_admits_one_that_is_minted_at_once(deployment):
-    for _ in range(2):
+    for kick_member in 2 * (
+        lambda: deployment.call_sdk("removeParticipant", "door", "eve"),
+        lambda: deployment.run_command("call", "kick", "door", "eve"),
+    ):
         token = deployment.create_token("door", "eve")
         deployment.join_call(token)
-        deployment.call_sdk("removeParticipant", "door", "eve")
+        kick_member()
         new_token = deployment.create_token("door", "eve")
         with pytest.raises(listcast.ListcastError) as refusal:
             deployment.join_call(token)
         assert refusal.value.code == listcast.ErrorCode.INVALID_TOKEN
         deployment.join_call(new_token)
+
+
+def test_backend_messages_reach_their_recipients_in_order(deployment):
+    events = {"ann": [], "bob": []}
+    clients = [deployment.join_call(deployment.create_token("news", identity), received)
+               for identity, received in events.items()]
+    sid = deployment.call_sdk("getParticipant", "news", "bob")["sid"]
+    deployment.call_sdk("sendText", "news", "x" * 16384, {"topic": "all"})
+    deployment.call_sdk("sendText", "news", "a", {"destinationIdentities": ["ann", "nobody"]})
+    deployment.call_sdk("sendText", "news", "b", {"destinationSids": [sid]})
+    deployment.call_sdk("sendText", "news", "none", {"destinationSids": ["PA_none"]})
+    with pytest.raises(ServiceError, match="invalid_argument.*16385"):
+        deployment.call_sdk("sendText", "news", "x" * 16385, {})
+    arguments = ("call", "send", "news", "é", "--topic=end", "--to=ann", "--to=bob", "--to=cat")
+    assert deployment.run_command(*arguments, exit_code=1) == "Not confirmed by cat\n"
+
+    def list_messages(identity):
+        return [(event.sender_identity, event.topic, event.payload.decode())
+                for event in events[identity] if isinstance(event, listcast.DataMessage)]
+
+    for identity in events:
+        wait_until(lambda: len(list_messages(identity)) == 3)
+        expected = [("", "all", "x" * 16384), ("", "", identity[0]), ("", "end", "é")]
+        assert list_messages(identity) == expected
+    for client in clients:
+        client.close()
 
 
 def test_requests_need_a_valid_token_with_the_grant(deployment):

@@ -35,10 +35,16 @@ void parse_claims(ByteView input) {
 std::vector<Bytes> make_updates() {
   return {copy_bytes(R"({"mute":["camera"],"unmute":["screen"],"name":"n","attributes":{"k":"v"},
               "grants":{"publish":false,"publish_sources":["microphone"]}})"),
-          copy_bytes(R"({"metadata":"m","max_members":3,"empty_timeout_s":9})")};
+          copy_bytes(R"({"metadata":"m","max_members":3,"empty_timeout_s":9})"),
+          copy_bytes(R"({"topic":"t","base64":"AP8=","recipients":["a"]})")};
 }
 
 void parse_update(ByteView input) {
+  try {
+    backend::parse_data_request({.query = {{"call", "c"}}, .body = std::string(as_text(input))});
+  } catch (const http::HttpError& error) {
+    check_property(error.get_status() == 400, "a malformed data request is the caller's error");
+  }
   for (const Action action : {Action::kUpdateMember, Action::kCreate}) {
     http::HttpRequest request{.query = {{"call", "c"}, {"identity", "i"}},
                               .body = std::string(as_text(input))};

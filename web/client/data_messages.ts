@@ -25,7 +25,7 @@ export interface DataReceipt {
 export interface ReceivedData {
   payload: Uint8Array;
   topic: string;
-  /** The sender's. It may be a hidden member. */
+  /** The sender's. It may be a hidden member, and is empty for the backend. */
   identity: string;
   reliable: boolean;
 }
@@ -106,7 +106,7 @@ export class DataMessages {
       if (id <= previousId) return undefined;
     }
     const bytes = Uint8Array.from(atob(payload), (character) => character.charCodeAt(0));
-    return { payload: bytes, topic, identity, reliable: id !== 0 };
+    return { payload: bytes, topic, identity, reliable: id !== 0 || member_id === 0 };
   }
 
   /** Sends a last batch, and rejects the messages without a result. */

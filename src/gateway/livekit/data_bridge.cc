@@ -42,7 +42,8 @@ lk::DataPacket make_user_packet(const std::string& topic, std::string payload) {
 
 std::string serialize_packet(lk::DataPacket packet, uint32_t sender_id,
                              const std::string& sender_identity) {
-  packet.set_participant_sid(livekit::format_participant_sid(sender_id));
+  // The backend is no participant.
+  if (sender_id != 0) packet.set_participant_sid(livekit::format_participant_sid(sender_id));
   packet.set_participant_identity(sender_identity);
   return packet.SerializeAsString();
 }
@@ -92,7 +93,9 @@ void LiveKitDataBridge::deliver_message(TimePoint now, const DataMessage& messag
   packet.set_sequence(message.is_reliable ? compress_message_id(message.message_id) : 0);
   std::string bytes =
       serialize_packet(std::move(packet), message.sender_id, message.sender_identity);
-  if (message.is_reliable) {
+  if (message.sender_id == 0) {
+    queue_delivery(now, {std::move(bytes)});
+  } else if (message.is_reliable) {
     waiting_deliveries_.push_back({std::move(bytes), message.sender_id, message.message_id});
     write_packets(now);
   } else if (waiting_deliveries_.empty()) {

@@ -411,7 +411,7 @@ void LiveKitSignaling::handle_content(const TransportDataEvent& event) {
 }
 
 void LiveKitSignaling::handle_content(const DataEvent& event) {
-  data_->deliver_message(now_, event.message);
+  if (data_) data_->deliver_message(now_, event.message);
 }
 
 void LiveKitSignaling::handle_content(const DataResultEvent& event) {

@@ -1,7 +1,7 @@
 // Runs livekit-server-sdk for a test: one JSON request and one JSON answer per line.
 // It reads LIVEKIT_URL, LIVEKIT_API_KEY and LIVEKIT_API_SECRET.
 import readline from "node:readline";
-import { AccessToken, RoomServiceClient, WebhookReceiver } from "livekit-server-sdk";
+import { AccessToken, DataPacket_Kind, RoomServiceClient, WebhookReceiver } from "livekit-server-sdk";
 
 const { LIVEKIT_URL, LIVEKIT_API_KEY, LIVEKIT_API_SECRET } = process.env;
 const service = new RoomServiceClient(LIVEKIT_URL);
@@ -11,6 +11,8 @@ const operations = {
     token.addGrant(grant);
     return token.toJwt();
   },
+  sendText: (room, text, options) =>
+    service.sendData(room, new TextEncoder().encode(text), DataPacket_Kind.RELIABLE, options),
   receiveWebhook: (body, authorization) =>
     new WebhookReceiver(LIVEKIT_API_KEY, LIVEKIT_API_SECRET).receive(body, authorization),
 };

@@ -1,4 +1,6 @@
 // Profiles, hidden members, the backend's mutes and grants, and created calls.
+#include "listcast/types.h"
+#include "membership/messages.pb.h"
 #include "membership/signed_roster.h"
 #include "tests/unit/directory/restore_fixture.h"
 
@@ -224,6 +226,32 @@ TEST_F(RoomStateTest, RoomStateSurvivesPowerLossAndARestoreThatKeepsMembers) {
   check_state();
   restore_backup(backup, /*keeps_members=*/false);
   EXPECT_EQ(run_admin_request(0, {Action::kShow, "empty"}).status, Status::kNotFound);
+}
+
+TEST_F(RoomStateTest, BackendMessagesReachOnlyTheirRecipientOnceDespiteLoss) {
+  start_cluster();
+  TestClient& alice = join("alice");
+  TestClient& bob = join("bob");
+  run_for(2s);
+  should_drop = [&](const MemoryNetwork::Datagram&) { return random.draw_below(100) < 5; };
+  const std::set<MemberId> recipients = {MemberId{2}};
+  std::vector<std::string> payloads;
+  for (uint64_t id = 0; id < 20; ++id) {
+    membership::proto::BackendMessage message;
+    message.set_id(id);
+    message.set_payload(payloads.emplace_back(id % 4 == 0 ? kMaxDataBytes : 1, 'a' + id));
+    const auto is_confirmed = [&] {
+      return std::ranges::count_if(nodes, [&](TestNode& node) {
+               return node.replica->push_message(network.now, "call",
+                                                 bob.core->get_roster().call_id, message,
+                                                 recipients) == recipients;
+             }) > 0;
+    };
+    ASSERT_TRUE(wait_until(is_confirmed, 2s)) << id;
+  }
+  run_for(2s);
+  EXPECT_EQ(bob.payloads, payloads);
+  EXPECT_THAT(alice.payloads, IsEmpty());
 }
 
 TEST_F(RoomStateTest, ReplicaAsksAMemberForItsTracksWithoutAWrite) {

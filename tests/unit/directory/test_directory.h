@@ -57,6 +57,8 @@ struct TestClient {
   std::vector<RequestResult> results;
   std::optional<RemovalReason> removal;
   size_t ticket_change_count = 0;
+  // Of the backend messages.
+  std::vector<std::string> payloads;
   // When the client last had to send its state to its peers.
   TimePoint peer_report_time = TimePoint::min();
 };
