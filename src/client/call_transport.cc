@@ -179,10 +179,13 @@ void CallTransport::handle_relayed_media(TimePoint now, link::Session& session, 
   const link::Session& transport_session = get_transport_session(session);
   if (&transport_session != attachments_.get_primary_session())
     attachments_.probe_idle_primary(now);
+  Payload storage = endpoint_.get_record_storage();
   if (type == wire::kDownlinkMediaRecord)
-    return get_owner(session).handle_relayed_media(now, transport_session, *media, {});
-  const Payload storage(media->payload);
-  media->payload = storage.get_bytes();
+    return get_owner(session).handle_relayed_media(now, transport_session, *media, storage);
+  if (!storage) {
+    storage = Payload(media->payload);
+    media->payload = storage.get_bytes();
+  }
   for (TransportMember* member : members_) {
     if (std::ranges::count(media->header.receivers, member->attachment.id,
                            &wire::Receiver::member) > 0) {

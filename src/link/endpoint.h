@@ -216,6 +216,8 @@ class Endpoint {
 
   // In handle_record: when the datagram that completed the record reached the socket.
   TimePoint get_arrival_time() const { return arrival_time_; }
+  // During handle_record: the buffer that holds the record, which is null if that is the datagram.
+  const Payload& get_record_storage() const { return record_storage_; }
   // During handle_record: whether a later record came first, as happens after a repair.
   bool is_record_late() const { return is_record_late_; }
   // Answers may wait this long in the socket, so every timeout includes it.
@@ -285,6 +287,7 @@ class Endpoint {
   TimePoint local_delay_time_;
   TimePoint stall_time_ = TimePoint::min();
   TimePoint arrival_time_;
+  Payload record_storage_;
   // Whether the batch that is being handled continues after the current datagram.
   bool has_next_datagram_ = false;
   bool is_record_late_ = false;

@@ -118,9 +118,11 @@ void Session::handle_frames(TimePoint now, InboundDatagram& datagram, ByteView f
 bool Session::handle_record_frame(TimePoint now, uint64_t frame_type, ByteView body) {
   epoch_->does_peer_repair |= get_frame_reliability(frame_type) != Reliability::kUnreliable;
   bool is_malformed = false;
-  if (const auto record = epoch_->reassembler.add_frame(now, frame_type, body, is_malformed)) {
+  if (auto record = epoch_->reassembler.add_frame(now, frame_type, body, is_malformed)) {
     endpoint_->is_record_late_ = record->is_late;
+    endpoint_->record_storage_ = std::move(record->storage);
     endpoint_->handler_.handle_record(now, *this, record->type, record->bytes);
+    endpoint_->record_storage_ = {};
   }
   return !is_malformed;
 }
