@@ -49,10 +49,6 @@ bool CallMember::send_media(TimePoint now, uint8_t track_id, ByteView payload, P
   if (!local_tracks_.is_video(track_id)) {
     const std::optional<rtp::Packet> packet = rtp::parse_packet(payload);
     if (is_accepted && packet) speaker_detector_.add_packet(now, member_id_, *packet);
-  } else if (flags.is_end_of_frame) {
-    // At a low rate, one unsent frame would count as a backlog when the next one begins. Audio
-    // leaves with handle_timeout, so a long round sends each browser's packets as one datagram.
-    core_.flush(now);
   }
   return is_accepted;
 }

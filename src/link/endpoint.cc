@@ -100,7 +100,7 @@ HandshakeParameters Endpoint::get_handshake_parameters(uint16_t responder_id,
 void Endpoint::close(TimePoint now, Session& session) {
   if (session.state_ == Session::State::kClosed) return;
   if (session.is_established()) {
-    session.flush_before_close(now);
+    session.flush_queue(now, session.get_pacer().get_allowance(now));
     session.send_control(now, session.peer_address_, ControlType::kClose, 0);
     if (close_repeater_ != nullptr) {
       close_repeater_->add_session(now, session.id_, session.peer_address_,

@@ -65,6 +65,10 @@ class Session {
   // exceeds that: first records without priority, oldest first. The session keeps repairing them.
   std::vector<PendingRecord> select_replay_records(TimePoint now);
 
+  // Sends the queued priority records at once, and calls no handler.
+  void flush_priority_records(TimePoint now) {
+    if (is_established()) flush_queue(now, /*allowance=*/-1);
+  }
   // Expires the queued and unacknowledged records without priority.
   void expire_bulk_records(TimePoint now);
 
@@ -271,7 +275,7 @@ class Session {
   TimePoint get_flush_time() const;
   void schedule_flush(TimePoint now) { advance_timer(std::max(now, get_flush_time())); }
   void flush(TimePoint now, std::vector<Fragment>& expired);
-  void flush_before_close(TimePoint now);
+  void flush_queue(TimePoint now, double allowance);
   void add_feedback(TimePoint now, Packetizer& packetizer);
   bool sends_redundancy(TimePoint now) const;
   void add_redundancy(TimePoint now, uint64_t first_counter, Packetizer& packetizer);

@@ -202,12 +202,11 @@ void Session::flush(TimePoint now, std::vector<Fragment>& expired) {
   }
 }
 
-void Session::flush_before_close(TimePoint now) {
+void Session::flush_queue(TimePoint now, double allowance) {
   take_log_records(now);
   std::vector<Fragment> expired;
   Packetizer& packetizer = begin_batch(now, peer_address_);
-  queue_.write_fragments(now, get_pacer().get_allowance(now), packetizer, epoch_->repair_buffer,
-                         expired);
+  queue_.write_fragments(now, allowance, packetizer, epoch_->repair_buffer, expired);
   finish_batch(now, packetizer, /*has_successor=*/false);
 }
 

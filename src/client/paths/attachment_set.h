@@ -111,6 +111,7 @@ class AttachmentSet {
                ? locators_.home_relay
                : kNoRelay;
   }
+  bool requests_sharing() const { return options_.requests_sharing; }
   bool always_duplicates_audio() const {
     return options_.audio_duplication == AudioDuplication::kAlways;
   }

@@ -21,7 +21,7 @@ void MemberRegistry::announce_ticket(TimePoint now, CallId call, AttachedMember&
     const bool holds_session = &member == members_.front() || &session != transport_session;
     if (holds_session) session.set_credential(credential, secret);
     if (transport_session->is_shared()) {
-      send_member_list(now, *transport_session);
+      replace_member_list(now, *transport_session);
     } else if (holds_session) {
       send_latest_value(now, session, wire::kTicketRenewalRecord,
                         wire::encode_ticket_renewal({credential, secret}));
@@ -38,7 +38,7 @@ void MemberRegistry::remove_member(TimePoint now, AttachedMember& member) {
   for (RelayPath& path : paths_) {
     if (path.find_session() == nullptr) continue;
     if (was_first) transfer_session(now, path);
-    if (path.find_session()->is_shared()) send_member_list(now, *path.find_session());
+    if (path.find_session()->is_shared()) replace_member_list(now, *path.find_session());
   }
 }
 
@@ -116,7 +116,7 @@ void MemberRegistry::handle_timeout(TimePoint now) {
   for (const RelayPath& path : paths_) {
     const wire::AttachmentStatus* status = path.find_status();
     if (status != nullptr && !status->displaced_members.empty())
-      send_member_list(now, *path.find_session());
+      replace_member_list(now, *path.find_session());
   }
 }
 
@@ -150,6 +150,12 @@ void MemberRegistry::close_own_sessions(TimePoint now, const link::Session& tran
     if (link::Session* session = take_own_session(*member, transport_session))
       endpoint_.close(now, *session);
   }
+}
+
+// A list that is still queued must leave before the records of the members that it adds.
+void MemberRegistry::replace_member_list(TimePoint now, link::Session& session) const {
+  session.flush_priority_records(now);
+  send_member_list(now, session);
 }
 
 void MemberRegistry::send_member_list(TimePoint now, link::Session& session) const {

@@ -50,6 +50,7 @@ class MemberRegistry {
   void close_own_sessions(TimePoint now, const link::Session& transport_session);
   // Gives the session of `path` to the first member.
   void transfer_session(TimePoint now, RelayPath& path);
+  void replace_member_list(TimePoint now, link::Session& session) const;
   void send_member_list(TimePoint now, link::Session& session) const;
   void send_denied_senders(TimePoint now, const AttachedMember& member,
                            link::Session& session) const;

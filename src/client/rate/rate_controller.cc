@@ -270,12 +270,16 @@ std::optional<double> RateController::get_encoder_capacity() const {
 }
 
 Duration RateController::get_backlog(Route route) const {
+  // A gateway sends once per round, and what waits for that is no backlog.
+  const bool sends_all =
+      attachments_.requests_sharing() && uplink_pacing_rate_ == 0 && !direct_limit_;
   // Exempt video has a pacer of its own.
   const bool is_relay_separate = route != Route::kRelay && is_relay_exempt();
   size_t size = 0;
   for (const link::Session* session : list_media_sessions()) {
     if (route == Route::kRelay && session->get_tag() != kRelaySessionTag) continue;
     if (is_relay_separate && session->get_tag() == kRelaySessionTag) continue;
+    if (sends_all && !session->is_window_closed()) continue;
     // A direct receiver's closed window must not drop the frames of the other receivers.
     const bool is_separate = is_beside_relayed_video(*session) ||
                              path_classifier_.has_own_bottleneck(get_path_id(*session));

@@ -267,6 +267,25 @@ TEST_P(SharedTransportTest, ResumedMemberStaysAttachedWhileItsOldPortRuns) {
   EXPECT_FALSE(resumed.core.is_superseded() || members[1]->core.is_superseded());
 }
 
+TEST_P(SharedTransportTest, RelayKnowsEachMemberBeforeItsFirstRecord) {
+  const std::vector<Participant*> old_members = add_gateway(0, 2);
+  Participant& owner = *add_gateway(0, 1)[0];
+  add_participant(1);
+  start_call({});
+  const telemetry::RelayTelemetry& telemetry =
+      get_relay(owner.core.get_relays().primary).core->get_telemetry();
+  const uint64_t drop_count = telemetry.get_drop_count(telemetry::DropReason::kNoAttachment);
+  // Both resume in one round of their new gateway.
+  for (Participant* member : old_members) {
+    member->timers.clear();
+    Participant& resumed = add_port_user(owner);
+    resumed.core.resume(now(), member->core.export_state(), 1);
+    resumed.core.handle_timeout(now());
+  }
+  run_for(2 * kHomeDelay);
+  EXPECT_EQ(telemetry.get_drop_count(telemetry::DropReason::kNoAttachment), drop_count);
+}
+
 TEST_P(SharedTransportTest, EndedCallSharesNoSessionWithItsSuccessor) {
   const std::vector<Participant*> members = add_gateway(0, 3);
   members[0]->core.join(now());

@@ -9,7 +9,8 @@ namespace {
 class PublicationTest : public client::CallFixture, public CallMember::Handler {
  protected:
   PublicationTest() {
-    add_participants(2, 2);
+    add_port_owner(0);
+    add_participant(1);
     join_all();
     const rtp::Codec* codec = rtp::find_codec("vp8");
     const webrtc::Offer offer{.sections = {{.mid = "0", .formats = {{codec, 96}}, .ssrcs = {1}}}};
