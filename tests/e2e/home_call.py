@@ -23,6 +23,9 @@ CONNECT_SCRIPT = """
             connections.push(this);
         }
     };
+    // The page still shows its lobby, so its tiles are invisible.
+    const preference = { enabled: true, maxLayer: 255 };
+    room.on("participantConnected", (participant) => participant.setVideoPreference(preference));
     await room.connect(location.origin, values[0]).catch(({ code, message }) => {
         throw new Error(`${code}: ${message}`);
     });"""
