@@ -5,6 +5,7 @@
 #include <limits>
 #include <list>
 #include <map>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -56,7 +57,9 @@ class RankScheduler {
     }
     if (is_empty()) service_time_ = now;
     size_ += size;
-    ranks_.emplace(rank, entries_.insert(entries_.end(), {now, rank, size, std::move(item)}));
+    const auto entry = entries_.emplace(entries_.end(), now, rank, size, std::move(item));
+    const auto [position, is_new] = ranks_.try_emplace(rank, entry, entry);
+    if (!is_new) std::exchange(position->second.last, entry)->next = entry;
     if (size_ > capacity_) lower_cutoff(now, ranks_.rbegin()->first, shed);
   }
 
@@ -109,22 +112,43 @@ class RankScheduler {
   // Removes and returns the items that satisfy `is_taken`, lowest rank first.
   std::vector<Item> take_items(const auto& is_taken) {
     std::vector<Item> items;
-    for (auto next = ranks_.begin(); next != ranks_.end();) {
-      const auto position = next++;
-      if (is_taken(position->second->item)) items.push_back(remove_entry(position));
+    for (auto position = ranks_.begin(); position != ranks_.end();) {
+      std::optional<RankQueue> kept;
+      const RankQueue queue = position->second;
+      for (auto [next, is_last] = std::pair(queue.first, false); !is_last;) {
+        const Iterator entry = std::exchange(next, next->next);
+        is_last = entry == queue.last;
+        if (is_taken(entry->item)) {
+          items.push_back(erase_entry(entry));
+        } else if (kept) {
+          std::exchange(kept->last, entry)->next = entry;
+        } else {
+          kept = {entry, entry};
+        }
+      }
+      if (kept) position->second = *kept;
+      position = kept ? std::next(position) : ranks_.erase(position);
     }
     return items;
   }
 
  private:
+  struct Entry;
+  using Iterator = typename std::list<Entry>::iterator;
   struct Entry {
     TimePoint push_time;
     Rank rank;
     size_t size;
     Item item;
+    // The next of its rank, unless it is the last.
+    Iterator next;
   };
-  // Equal ranks are in the order of arrival.
-  using RankIndex = std::multimap<Rank, typename std::list<Entry>::iterator>;
+  // The entries of one rank, in the order of arrival. A backlog has far fewer ranks than entries.
+  struct RankQueue {
+    Iterator first;
+    Iterator last;
+  };
+  using RankIndex = std::map<Rank, RankQueue>;
   using Position = typename RankIndex::iterator;
 
   static constexpr Duration kMaxDelayWithRoom = kDeadline / 4;
@@ -137,11 +161,21 @@ class RankScheduler {
   Duration get_max_wait() const { return deadline_ * (kMaxWait / 1ms) / (kDeadline / 1ms); }
   Position find_oldest() { return ranks_.lower_bound(entries_.front().rank); }
 
+  // Removes the oldest entry of the rank.
   Item remove_entry(Position position) {
-    Item item = std::move(position->second->item);
-    size_ -= position->second->size;
-    entries_.erase(position->second);
-    ranks_.erase(position);
+    const Iterator entry = position->second.first;
+    if (entry == position->second.last) {
+      ranks_.erase(position);
+    } else {
+      position->second.first = entry->next;
+    }
+    return erase_entry(entry);
+  }
+
+  Item erase_entry(Iterator entry) {
+    Item item = std::move(entry->item);
+    size_ -= entry->size;
+    entries_.erase(entry);
     return item;
   }
 
@@ -155,9 +189,8 @@ class RankScheduler {
     is_congested_ = true;
     raise_time_ = now + (is_probing_ ? kRaiseDelayAfterMiss : kRaiseInterval);
     raise_step_ = 1;
-    for (auto position = ranks_.lower_bound(rank); position != ranks_.end();) {
-      shed(remove_entry(position++));
-    }
+    for (Position position; (position = ranks_.lower_bound(rank)) != ranks_.end();)
+      shed(remove_entry(position));
   }
 
   // Each step admits at least one stream. Consecutive steps double, so that any load returns in
