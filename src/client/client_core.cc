@@ -36,10 +36,6 @@ std::optional<Event> ClientCore::poll_event() {
   return implementation_->poll_event();
 }
 
-bool ClientCore::poll_packets(absl::FunctionRef<void(const PacketEvent&)> handle_packet) {
-  return implementation_->poll_packets(handle_packet);
-}
-
 RequestId ClientCore::join(TimePoint now) {
   return implementation_->join(now);
 }
@@ -144,8 +140,9 @@ std::optional<PeerStatus> ClientCore::find_peer_status(std::uint32_t member_id) 
   const MediaSession* session = implementation_->find_media_session();
   const Peer* peer = session ? session->get_peers().find_peer(MemberId{member_id}) : nullptr;
   if (peer == nullptr) return std::nullopt;
-  return PeerStatus{peer->last_receive_time, peer->channel.has_peer_state(), peer->has_left,
-                    peer->channel.get_acknowledged_version(), peer->local_member != nullptr};
+  return PeerStatus{session->get_receive_time(*peer), peer->channel.has_peer_state(),
+                    peer->has_left, peer->channel.get_acknowledged_version(),
+                    peer->local_member != nullptr};
 }
 
 void ClientCore::probe_peer(TimePoint now, std::uint32_t member_id) {

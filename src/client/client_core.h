@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -54,9 +52,11 @@ struct ClientOptions {
   // Only for a gateway's clients. It takes their datagrams, and sends their records.
   std::shared_ptr<SharedPort> shared_port;
   // With `shared_port`: called when the port or another core may have made this core's deadline
-  // earlier. It must not use a core. A packet does not cause it, so the driver polls all cores
-  // after each send.
+  // earlier. It must not use a core.
   std::function<void()> wake_driver;
+  // Gets most packets, in order with those of poll_event, during the call into the port or into a
+  // core that has brought them. It outlives the core.
+  PacketSink* packet_sink = nullptr;
 };
 
 struct PeerStatus {
@@ -98,9 +98,6 @@ class ClientCore {
   // handle_timeout. The event's views stay valid until the next call of those two; all other
   // methods may be called in between.
   std::optional<Event> poll_event();
-  // A faster poll_event for the packets that precede all other events. Returns whether no event is
-  // left.
-  bool poll_packets(absl::FunctionRef<void(const PacketEvent&)> handle_packet);
   // Turns the packets that poll_event has yet to return into lost gaps.
   void discard_queued_packets(TimePoint now);
 

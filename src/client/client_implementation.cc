@@ -98,6 +98,9 @@ std::optional<Event> ClientCore::Implementation::poll_event() {
       poll_deliverable_event(events_, current_->media_session->get_peers(), statistics);
   if (const auto* target = event ? std::get_if<TargetBitRate>(&*event) : nullptr)
     delivered_target_bit_rate_ = target->bits_per_second;
+  if (const auto* packet =
+          event && options_.packet_sink ? std::get_if<PacketEvent>(&*event) : nullptr)
+    current_->media_session->open_cursor(packet->packet);
   return event;
 }
 
@@ -110,20 +113,6 @@ std::optional<Event> ClientCore::Implementation::poll_data_event() {
   if (message != nullptr && message->is_reliable && !options_.confirms_data)
     exchange.confirm_message(MemberId{message->sender_id}, message->message_id);
   return event;
-}
-
-bool ClientCore::Implementation::poll_packets(
-    absl::FunctionRef<void(const PacketEvent&)> handle_packet) {
-  while (!events_.is_empty() && current_ != nullptr) {
-    auto* event = std::get_if<PacketEvent>(&events_.get_front());
-    if (event == nullptr ||
-        !admit_packet(event->packet, current_->media_session->get_peers(), statistics))
-      break;
-    const PacketEvent packet = std::move(*event);
-    events_.remove_front();
-    handle_packet(packet);
-  }
-  return events_.is_empty();
 }
 
 RequestId ClientCore::Implementation::join(TimePoint now) {
@@ -326,6 +315,7 @@ void ClientCore::Implementation::start_membership(TimePoint now, const crypto::K
                                                 membership->directory,
                                                 has_pending_events_,
                                                 options_.wake_driver,
+                                                options_.packet_sink,
                                                 sink_,
                                                 events_,
                                                 statistics,

@@ -20,7 +20,6 @@ class ClientCore::Implementation final : private SharedPort::Client {
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const;
   std::optional<Event> poll_event();
-  bool poll_packets(absl::FunctionRef<void(const PacketEvent&)> handle_packet);
 
   RequestId join(TimePoint now);
   std::string export_state() const;

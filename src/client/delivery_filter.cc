@@ -32,27 +32,23 @@ Gap report_gap(Peer& peer, uint8_t track_id, uint64_t end_sequence, GapReason re
 
 }  // namespace
 
-bool admit_packet(PacketView& packet, const PeerTable& peers, ClientStatistics& statistics) {
-  Peer* peer = find_accepted_sender(peers, packet);
-  if (peer == nullptr || peer->unreported_sequences[packet.track_id] < packet.sequence)
-    return false;
-  peer->unreported_sequences[packet.track_id] = packet.sequence + 1;
-  packet.sender_identity = peer->member.identity;
-  ++statistics.delivered_packet_count;
-  statistics.delivered_payload_bytes += packet.payload.size();
-  return true;
-}
-
 std::optional<Event> poll_deliverable_event(EventQueue& events, const PeerTable& peers,
                                             ClientStatistics& statistics) {
   for (; !events.is_empty(); events.remove_front()) {
     if (auto* event = std::get_if<PacketEvent>(&events.get_front())) {
       PacketView& packet = event->packet;
-      if (admit_packet(packet, peers, statistics)) return events.pop_event();
-      if (Peer* peer = find_accepted_sender(peers, packet))
+      Peer* peer = find_accepted_sender(peers, packet);
+      if (peer == nullptr) {
+        ++statistics.filtered_packet_count;
+        continue;
+      }
+      if (peer->unreported_sequences[packet.track_id] < packet.sequence)
         return report_gap(*peer, packet.track_id, packet.sequence, GapReason::kSkipped, statistics);
-      ++statistics.filtered_packet_count;
-      continue;
+      peer->unreported_sequences[packet.track_id] = packet.sequence + 1;
+      packet.sender_identity = peer->member.identity;
+      ++statistics.delivered_packet_count;
+      statistics.delivered_payload_bytes += packet.payload.size();
+      return events.pop_event();
     }
     if (!std::holds_alternative<Gap>(events.get_front())) return events.pop_event();
     const Gap gap = std::get<Gap>(events.get_front());

@@ -1,6 +1,6 @@
 // The receiver-side leave filter (P3). It applies when an event is polled, so it also covers
 // packets that were waiting for their predecessors, or in the queue, when the application left
-// their sender.
+// their sender. A TrackCursor bypasses it, so every change of its inputs closes the cursors.
 #pragma once
 
 #include <optional>
@@ -9,10 +9,6 @@
 #include "client/common/peer.h"
 
 namespace listcast::client {
-
-// Returns whether `packet` is deliverable and is its track's next, without a gap to report first.
-// If so, counts it as delivered and sets its sender_identity.
-bool admit_packet(PacketView& packet, const PeerTable& peers, ClientStatistics& statistics);
 
 // Returns the next event of `events`, without the packets and gaps of senders that are not accepted
 // members of `peers`. What it has dropped is reported as skipped once the sender is accepted again.

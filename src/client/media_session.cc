@@ -22,7 +22,8 @@ MediaSession::MediaSession(const Dependencies& dependencies,
       uplink_planner_(peers_, sender_, router_, rate_controller_),
       control_(peers_, attachments_, attachment, direct_sessions_, router_, dependencies.directory,
                dependencies.statistics),
-      receiver_(peers_, router_, dependencies.events, dependencies.statistics),
+      receiver_(peers_, router_, dependencies.events, dependencies.packet_sink,
+                dependencies.statistics),
       locator_publisher_(attachments_, attachment, peers_, dependencies.directory) {}
 
 // The other members keep the transport, which must not call this one again.
@@ -62,6 +63,7 @@ void MediaSession::apply_roster(TimePoint now) {
   const membership::Roster& roster = dependencies_.directory.get_roster();
   const membership::Member* member = roster.find_member(dependencies_.directory.get_member_id());
   if (member == nullptr) return;
+  receiver_.close_cursors();
   if (!std::exchange(member_, *member)) join_transport(now, *member);
   direct_sessions_.set_member(roster.call_id, *member);
   receiver_.set_member(member->id);
@@ -122,6 +124,7 @@ void MediaSession::set_topology(TimePoint now, std::shared_ptr<const topology::T
 
 void MediaSession::apply_settings(TimePoint now) {
   if (!member_) return;
+  receiver_.close_cursors();
   // The local filter counts from the request on, whatever the roster says.
   member_->filter = dependencies_.settings.source_filter;
   get_data_exchange().set_member(*member_);
@@ -153,6 +156,7 @@ bool MediaSession::announce_leave(TimePoint now) {
 }
 
 void MediaSession::stop_media() {
+  receiver_.close_cursors();
   if (member_) dependencies_.uplink_history = rate_controller_.get_uplink_history();
   dependencies_.directory.set_heard_member_source(nullptr);
 }
@@ -314,6 +318,7 @@ void MediaSession::handle_reported_address(TimePoint now, const SocketAddress& a
 
 void MediaSession::handle_relayed_media(TimePoint now, const link::Session& session,
                                         const wire::MediaRecord& record, const Payload& storage) {
+  if (receiver_.advance_cursor(now, record, storage)) return;
   Peer* peer = peers_.find_peer(record.header.sender);
   const bool is_media = record.header.media_class != wire::MediaClass::kControl;
   // Only control messages are also sent to the third relay, which may be across a split.
@@ -327,14 +332,14 @@ void MediaSession::handle_relayed_media(TimePoint now, const link::Session& sess
 
 void MediaSession::receive_local_record(TimePoint now, const wire::MediaRecord& record,
                                         const Payload& storage) {
+  if (receiver_.advance_cursor(now, record, storage)) return;
   const wire::MediaHeader& header = record.header;
   if (header.media_class == wire::MediaClass::kControl) {
     local_messages_.push_back({header.sender, header.track, storage});
-    return wake_driver();
+  } else {
+    receiver_.handle_media(now, header.sender, record, storage);
   }
-  const TimePoint deadline = receiver_.get_next_deadline();
-  receiver_.handle_media(now, header.sender, record, storage);
-  if (receiver_.get_next_deadline() < deadline || header.is_resent) wake_driver();
+  wake_driver();
 }
 
 void MediaSession::handle_local_messages(TimePoint now) {
@@ -372,6 +377,7 @@ void MediaSession::handle_media_record(TimePoint now, MemberId sender,
     if (message->is_request()) return sender_.handle_repair_request(now, *peer, *message);
     return receiver_.handle_repair_message(*peer, *message);
   }
+  receiver_.close_cursors();
   const membership::RosterVersion version = dependencies_.directory.get_roster().version;
   // The message may show that a local peer has resumed elsewhere.
   if (control_.handle_message(now, sender, record.payload)) handle_member_change(now);
@@ -389,6 +395,7 @@ void MediaSession::remove_peer(TimePoint now, Peer& peer) {
 
 void MediaSession::update_state(TimePoint now) {
   if (!member_) return;
+  receiver_.close_cursors();
   const ClientSettings& settings = dependencies_.settings;
   const ReplayRequest replay =
       transport_->update_attachments(now, *this, peers_, has_track(/*includes_muted=*/true));
@@ -518,7 +525,7 @@ proto::PeerState MediaSession::describe_local_state(TimePoint now) const {
 std::vector<membership::HeardMember> MediaSession::list_heard_members() {
   std::vector<membership::HeardMember> heard_members;
   for (const Peer& peer : peers_.list_peers())
-    heard_members.push_back({peer.member.id, peer.last_receive_time});
+    heard_members.push_back({peer.member.id, get_receive_time(peer)});
   return heard_members;
 }
 

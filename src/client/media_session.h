@@ -35,6 +35,7 @@ class MediaSession final : private TransportMember, private link::EndpointHandle
     bool& is_directory_changed;
     // See ClientOptions::wake_driver.
     const std::function<void()>& wake_driver;
+    PacketSink* packet_sink = nullptr;
     DatagramSink& sink;
     EventQueue& events;
     ClientStatistics& statistics;
@@ -55,6 +56,10 @@ class MediaSession final : private TransportMember, private link::EndpointHandle
   const Key& get_secret_key() const { return dependencies_.key_pair.secret; }
   const membership::Locators& get_locators() const { return attachments_.get_locators(); }
   const PeerTable& get_peers() const { return peers_; }
+  // Peer::last_receive_time omits the packets of open cursors.
+  TimePoint get_receive_time(const Peer& peer) const { return receiver_.get_receive_time(peer); }
+  // The application has just got `packet`.
+  void open_cursor(const PacketView& packet) { receiver_.open_cursor(packet); }
   bool can_publish() const { return member_ && member_->grants.can_publish; }
   void handle_refused_packet(TimePoint now, uint8_t track_id) {
     sender_.handle_refused_packet(now, track_id);

@@ -28,16 +28,10 @@ void CallMember::send_if_changed(Report event) {
   if (reported_event != event) handler_.send_event(reported_event.emplace(std::move(event)));
 }
 
-bool CallMember::deliver_packets(TimePoint now) {
-  now_ = now;
-  return core_.poll_packets(
-      [&](const client::PacketEvent& event) { handle_packet(source_packets_.get_packet(event)); });
-}
-
 void CallMember::dispatch_events() {
   while (const std::optional<client::Event> event = core_.poll_event()) {
     if (const auto* packet = std::get_if<client::PacketEvent>(&*event)) {
-      handle_packet(source_packets_.get_packet(*packet));
+      handle_packet(now_, packet->packet, packet->storage);
     } else {
       client::dispatch_event(*event, *this);
     }
@@ -372,16 +366,18 @@ void CallMember::on_removed(RemovalReason reason) {
       "", true);
 }
 
-void CallMember::handle_packet(const rtp::SourcePacket& packet) {
-  const PacketView& view = packet.get_view();
+void CallMember::handle_packet(TimePoint now, const PacketView& view, const Payload& storage) {
   const RemoteTracks::Track* track = remote_tracks_.find_track(view.sender_id, view.track_id);
   if (track == nullptr) return;
+  const rtp::SourcePacket& packet = source_packets_.get_packet(view, storage);
   quality_meter_.count_packet(packet, track->source.track_id);
-  if (view.kind == TrackKind::kVideo) return video_.push_packet(now_, track->layer, packet);
-  if (const rtp::Packet* media = packet.get_media())
-    speaker_detector_.add_packet(now_, view.sender_id, *media);
-  connection_.send_packet(now_, track->source, packet, *track->codec);
-  handler_.handle_media_output(now_, connection_.get_next_deadline());
+  if (view.kind == TrackKind::kVideo) {
+    if (!video_.admit_packet(now, track->layer, packet)) return;
+  } else if (const rtp::Packet* media = packet.get_media()) {
+    speaker_detector_.add_packet(now, view.sender_id, *media);
+  }
+  connection_.send_packet(now, track->source, packet, *track->codec);
+  handler_.handle_media_output(now, connection_.get_next_deadline());
 }
 
 void CallMember::deliver_video(TimePoint now, const rtp::SourcePacket& packet, bool is_shed) {

@@ -45,9 +45,8 @@ class CallMember final : private Listener, private VideoScheduler::Receiver {
         video_(scheduler, *this),
         token_(std::move(token)) {}
 
-  // Passes the packets at the front of the core's events to the connection. Returns false if
-  // another event is waiting, for which handle_timeout is due.
-  bool deliver_packets(TimePoint now);
+  // See client::PacketSink.
+  void handle_packet(TimePoint now, const PacketView& view, const Payload& storage);
   // Returns whether the track has accepted `payload`.
   bool send_media(TimePoint now, uint8_t track_id, ByteView payload, PacketFlags flags);
   // Throws SignalingError.
@@ -78,7 +77,6 @@ class CallMember final : private Listener, private VideoScheduler::Receiver {
   void deliver_gap(const Gap& gap) override;
 
   void dispatch_events();
-  void handle_packet(const rtp::SourcePacket& packet);
 
   void converge_token(const StateRequest& state);
   void converge_source_filter();

@@ -39,7 +39,6 @@ void LocalCall::handle_batches(TimePoint now, std::span<const ReceivedBatch> bat
       resources_.max_read_delay = std::max(resources_.max_read_delay, batch.read_delay);
       split_datagram_batch(batch.bytes, batch.datagram_size, [&](MutableBytes datagram) {
         shared_port_->handle_datagram(now, batch.source, datagram, batch.read_delay);
-        deliver_packets(now, /*sender=*/nullptr);
       });
     }
   });
@@ -49,18 +48,6 @@ void LocalCall::handle_batches(TimePoint now, std::span<const ReceivedBatch> bat
 TimePoint LocalCall::handle_timeout(TimePoint now) {
   run_port(now, [&] { shared_port_->handle_timeout(now); });
   return shared_port_->get_next_deadline();
-}
-
-void LocalCall::deliver_packets(TimePoint now, const MemberClient* sender) {
-  for (MemberClient* client : clients_) {
-    if (client == sender) continue;
-    try {
-      // Other events change the session's state, and wait for its timer.
-      if (!client->member.deliver_packets(now)) client->timer_.wake();
-    } catch (const std::exception&) {
-      client->record_failure();
-    }
-  }
 }
 
 MemberClient::MemberClient(CoreResources& resources, const std::string& token, uint64_t join_order,
@@ -78,7 +65,8 @@ MemberClient::MemberClient(CoreResources& resources, const std::string& token, u
                 resources.config->keys.gateway.front(), resources.config->node.name),
             .confirms_data = true,
             .shared_port = call_->shared_port_,
-            .wake_driver = [&timer] { timer.wake(); }},
+            .wake_driver = [&timer] { timer.wake(); },
+            .packet_sink = this},
            *call_->port_, resources.random),
       member(core, token, connection, local_tracks, resources.video, resources.source_packets,
              handler) {
@@ -91,11 +79,12 @@ MemberClient::~MemberClient() {
   call_->timer_.wake();
 }
 
-bool MemberClient::send_media(TimePoint now, uint8_t track_id, ByteView payload,
-                              PacketFlags flags) {
-  const bool is_accepted = member.send_media(now, track_id, payload, flags);
-  call_->deliver_packets(now, this);
-  return is_accepted;
+void MemberClient::handle_packet(TimePoint now, const PacketView& packet, const Payload& storage) {
+  try {
+    member.handle_packet(now, packet, storage);
+  } catch (const std::exception&) {
+    record_failure();
+  }
 }
 
 void MemberClient::handle_timeout(TimePoint now) {

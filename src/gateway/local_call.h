@@ -34,8 +34,6 @@ class LocalCall {
 
   void handle_batches(TimePoint now, std::span<const ReceivedBatch> batches);
   TimePoint handle_timeout(TimePoint now);
-  // Passes the packets that wait in the cores, other than that of `sender`, to their browsers.
-  void deliver_packets(TimePoint now, const MemberClient* sender);
   // Runs `function`, which uses `shared_port_`, and follows the deadlines that it changes. An
   // exception ends all sessions.
   template <typename Function>
@@ -52,7 +50,7 @@ class LocalCall {
 };
 
 // One browser's client in a LocalCall.
-class MemberClient {
+class MemberClient final : private client::PacketSink {
  public:
   // All references outlive the client. `timer` calls handle_timeout. Throws SignalingError for an
   // invalid `token`.
@@ -61,10 +59,8 @@ class MemberClient {
                TimerQueue::Timer& timer, CallMember::Handler& handler);
   MemberClient(const MemberClient&) = delete;
   MemberClient& operator=(const MemberClient&) = delete;
-  ~MemberClient();
+  ~MemberClient() override;
 
-  // Like CallMember::send_media, and delivers the packet to the other browsers of the LocalCall.
-  bool send_media(TimePoint now, uint8_t track_id, ByteView payload, PacketFlags flags);
   // Call it after each use of `core` or `member`. Rethrows what has failed on behalf of another
   // client or of the socket.
   void handle_timeout(TimePoint now);
@@ -76,6 +72,7 @@ class MemberClient {
  private:
   friend class LocalCall;
 
+  void handle_packet(TimePoint now, const PacketView& packet, const Payload& storage) override;
   // Call it in a catch block.
   void record_failure();
 

@@ -38,15 +38,16 @@ VideoScheduler::Registration::~Registration() {
   *handle_ = nullptr;
 }
 
-void VideoScheduler::Registration::push_packet(TimePoint now, size_t layer,
-                                               const rtp::SourcePacket& packet) {
+bool VideoScheduler::Registration::admit_packet(TimePoint now, size_t layer,
+                                                const rtp::SourcePacket& packet) {
   const Queue::Rank rank = add_layer(layer);
   if (scheduler_.has_budget() && scheduler_.queue_.can_bypass(rank)) {
     ++scheduler_.served_count_;
     was_served_ = true;
-    return receiver_.deliver_video(now, packet, /*is_shed=*/false);
+    return true;
   }
   scheduler_.push_item(now, rank, {handle_, packet});
+  return false;
 }
 
 void VideoScheduler::Registration::push_gap(TimePoint now, size_t layer, const Gap& gap) {

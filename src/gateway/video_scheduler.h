@@ -39,7 +39,8 @@ class VideoScheduler {
     // The receiver's waiting video is discarded when its turn comes.
     ~Registration();
 
-    void push_packet(TimePoint now, size_t layer, const rtp::SourcePacket& packet);
+    // Returns true if the caller should deliver `packet` now. Otherwise it goes to deliver_video.
+    bool admit_packet(TimePoint now, size_t layer, const rtp::SourcePacket& packet);
     void push_gap(TimePoint now, size_t layer, const Gap& gap);
     // How many layers the receiver should accept from its senders, as of the last update_layers.
     // It is kLayerCount without a limit.

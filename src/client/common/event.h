@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "base/payload.h"
+#include "base/time.h"
 #include "listcast/listener.h"
 
 namespace listcast::client {
@@ -12,6 +13,15 @@ struct PacketEvent {
   PacketView packet;
   // Owns packet.payload, unless that is part of the datagram passed to handle_datagram.
   Payload storage;
+};
+
+// Takes packets at their arrival, instead of ClientCore::poll_event. See ClientOptions.
+class PacketSink {
+ public:
+  virtual ~PacketSink() = default;
+  // `packet` has no sender_identity, and `storage` holds its payload unless it is empty. Of the
+  // core's methods it may call only request_keyframe and const ones. It must not throw.
+  virtual void handle_packet(TimePoint now, const PacketView& packet, const Payload& storage) = 0;
 };
 
 struct TrackChange {

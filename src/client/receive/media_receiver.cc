@@ -1,14 +1,27 @@
 #include "client/receive/media_receiver.h"
 
+#include "base/assert.h"
 #include "client/common/forwarding_signature.h"
 #include "client/paths/direct_records.h"
 #include "client/rate/layer_fitting.h"
 #include "link/timing.h"
 
 namespace listcast::client {
+namespace {
+
+TrackKind get_track_kind(const wire::MediaHeader& header) {
+  return header.media_class == wire::MediaClass::kVideo ? TrackKind::kVideo : TrackKind::kAudio;
+}
+
+}  // namespace
 
 template <typename Update>
 void MediaReceiver::update_track(const Peer& sender, uint8_t track_id, Update update) {
+  std::erase_if(cursors_, [&](const TrackCursor& cursor) {
+    const bool is_affected = cursor.sender == sender.member.id && cursor.track == TrackId{track_id};
+    if (is_affected) apply_cursor(cursor);
+    return is_affected;
+  });
   std::vector<TrackReceiver>& tracks = tracks_[sender.slot];
   while (tracks.size() <= track_id)
     tracks.emplace_back(sender.member.id, tracks.size(), events_, introduction_times_[sender.slot]);
@@ -17,6 +30,73 @@ void MediaReceiver::update_track(const Peer& sender, uint8_t track_id, Update up
   update(track);
   has_loss_ |= track.has_unsampled_loss();
   next_deadline_ = std::min(next_deadline_, track.get_next_deadline());
+}
+
+void MediaReceiver::open_cursor(const PacketView& packet) {
+  const Peer* sender = peers_.find_peer(MemberId{packet.sender_id});
+  if (sender == nullptr || packet.track_id >= tracks_[sender->slot].size() ||
+      !tracks_[sender->slot][packet.track_id].is_steady(packet.sequence + 1)) {
+    return;
+  }
+  cursors_.push_back({.sender = sender->member.id,
+                      .track = TrackId{packet.track_id},
+                      .media_class = packet.kind == TrackKind::kVideo ? wire::MediaClass::kVideo
+                                                                      : wire::MediaClass::kAudio,
+                      .first_sequence = packet.sequence + 1,
+                      .next_sequence = packet.sequence + 1});
+}
+
+bool MediaReceiver::advance_cursor(TimePoint now, const wire::MediaRecord& record,
+                                   const Payload& storage) {
+  const wire::MediaHeader& header = record.header;
+  const auto cursor = std::ranges::find_if(cursors_, [&](const TrackCursor& candidate) {
+    return candidate.sender == header.sender && candidate.track == header.track;
+  });
+  if (cursor == cursors_.end() || cursor->next_sequence != header.sequence ||
+      cursor->media_class != header.media_class) {
+    return false;
+  }
+  const std::optional<ParsedPacket> packet = parse_packet(record, member_);
+  if (!packet) return false;
+  ++cursor->next_sequence;
+  cursor->arrival_time = now;
+  cursor->is_end_of_frame = header.is_end_of_frame;
+  ++statistics_.delivered_packet_count;
+  statistics_.delivered_payload_bytes += packet->payload.size();
+  sink_->handle_packet(now,
+                       {.sender_id = to_integer(header.sender),
+                        .track_id = to_integer(header.track),
+                        .kind = get_track_kind(header),
+                        .sequence = header.sequence,
+                        .flags = {header.is_keyframe, header.is_end_of_frame},
+                        .payload = packet->payload},
+                       storage);
+  return true;
+}
+
+void MediaReceiver::close_cursors() {
+  for (const TrackCursor& cursor : cursors_) apply_cursor(cursor);
+  cursors_.clear();
+}
+
+void MediaReceiver::apply_cursor(const TrackCursor& cursor) {
+  if (cursor.next_sequence == cursor.first_sequence) return;
+  Peer* sender = peers_.find_peer(cursor.sender);
+  LISTCAST_ASSERT(sender != nullptr);
+  const uint8_t track_id = to_integer(cursor.track);
+  tracks_[sender->slot][track_id].apply_cursor(cursor);
+  sender->unreported_sequences[track_id] = cursor.next_sequence;
+  sender->last_receive_time = std::max(sender->last_receive_time, cursor.arrival_time);
+  if (sender->local_member == nullptr)
+    sender->overlay_check.handle_relayed_record(cursor.arrival_time, /*is_media=*/true);
+}
+
+TimePoint MediaReceiver::get_receive_time(const Peer& sender) const {
+  TimePoint time = sender.last_receive_time;
+  for (const TrackCursor& cursor : cursors_) {
+    if (cursor.sender == sender.member.id) time = std::max(time, cursor.arrival_time);
+  }
+  return time;
 }
 
 void MediaReceiver::add_peer(TimePoint now, const Peer& peer) {
@@ -30,6 +110,7 @@ void MediaReceiver::add_peer(TimePoint now, const Peer& peer) {
 }
 
 void MediaReceiver::remove_peer(TimePoint now, const Peer& peer) {
+  close_cursors();
   sample_flows(now, peer);
   tracks_[peer.slot].clear();
   track_starts_[peer.slot].clear();
@@ -98,6 +179,7 @@ void MediaReceiver::follow_pauses(TimePoint now, const Peer& sender) {
 }
 
 void MediaReceiver::resume_delivery(TimePoint now, const Peer& sender) {
+  close_cursors();
   for (size_t id = 0; id < tracks_[sender.slot].size(); ++id) {
     update_track(sender, id, [&](TrackReceiver& track) {
       track.handle_filtered_packets(now, sender.unreported_sequences[id]);
@@ -118,6 +200,7 @@ bool MediaReceiver::has_slow_frames(TimePoint now) const {
 }
 
 void MediaReceiver::handle_timeout(TimePoint now, TimePoint pending_repair_time) {
+  close_cursors();
   expire_early_records(now);
   next_deadline_ = early_records_.empty() ? kNever : now + kMaxRepairDuration;
   for (const Peer& peer : peers_.list_peers()) {
@@ -169,6 +252,7 @@ void MediaReceiver::report_video_outages(const Peer& sender, TrackMask delivered
 
 void MediaReceiver::report_loss(TimePoint now, const AttachmentSet& attachments,
                                 const AttachedMember& member) {
+  close_cursors();
   report_time_ = now + telemetry::kLossReportInterval;
   has_loss_ = false;
   for (const Peer& peer : peers_.list_peers()) report_video_outages(peer, sample_flows(now, peer));
@@ -193,8 +277,6 @@ void MediaReceiver::handle_record(TimePoint now, Peer& sender, const wire::Media
     return;
   }
   sender.last_receive_time = now;
-  const TrackKind kind =
-      header.media_class == wire::MediaClass::kVideo ? TrackKind::kVideo : TrackKind::kAudio;
   update_track(sender, to_integer(header.track), [&](TrackReceiver& track) {
     if (skips_earlier_packets_ && !track.has_started()) {
       TrackStart& start = track_starts_[sender.slot]
@@ -208,7 +290,7 @@ void MediaReceiver::handle_record(TimePoint now, Peer& sender, const wire::Media
     }
     if (!packet) {
       track.add_gap({header.sequence, header.sequence + header.dropped_count}, GapReason::kLost);
-    } else if (!track.handle_packet(now, kind, *packet, storage)) {
+    } else if (!track.handle_packet(now, get_track_kind(header), *packet, storage)) {
       ++statistics_.late_or_duplicate_packet_count;
     }
   });

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/paths/router.h"
+#include "client/receive/track_cursor.h"
 #include "client/receive/track_receiver.h"
 #include "client/receive/track_start.h"
 
@@ -10,9 +11,10 @@ namespace listcast::client {
 // those to the senders.
 class MediaReceiver {
  public:
-  MediaReceiver(PeerTable& peers, const Router& router, EventQueue& events,
+  // `sink` may be null.
+  MediaReceiver(PeerTable& peers, const Router& router, EventQueue& events, PacketSink* sink,
                 ClientStatistics& statistics)
-      : peers_(peers), router_(router), events_(events), statistics_(statistics) {}
+      : sink_(sink), statistics_(statistics), peers_(peers), router_(router), events_(events) {}
 
   void set_member(MemberId member) { member_ = member; }
   // Starts each track at its first arrival, because another core may have delivered the rest.
@@ -26,8 +28,19 @@ class MediaReceiver {
   void remove_peer(TimePoint now, const Peer& peer);
   // `sender` or this client has changed its primary relay.
   void handle_path_change(TimePoint now, const Peer& sender) {
+    close_cursors();
     for (TrackReceiver& track : tracks_[sender.slot]) track.handle_path_change(now);
   }
+
+  // Requires a sink. `packet` has passed the delivery filter. Does nothing unless it is the newest
+  // of its track, and the track is in a steady state.
+  void open_cursor(const PacketView& packet);
+  // Passes `record` to the sink and returns true if it is the next packet of an open cursor.
+  bool advance_cursor(TimePoint now, const wire::MediaRecord& record, const Payload& storage);
+  // Call it before the delivery filter's inputs change, and before the peers' receive times or
+  // overlay checks are read.
+  void close_cursors();
+  TimePoint get_receive_time(const Peer& sender) const;
 
   // `sender` is authenticated by the relay or by the direct session. `record` is audio or video.
   // With a `storage` that holds its payload, the packet is never copied.
@@ -69,6 +82,7 @@ class MediaReceiver {
 
   void handle_record(TimePoint now, Peer& sender, const wire::MediaRecord& record,
                      const Payload& storage);
+  void apply_cursor(const TrackCursor& cursor);
   void expire_early_records(TimePoint now);
   // Returns the tracks that have delivered a packet since the previous sample.
   TrackMask sample_flows(TimePoint now, const Peer& sender);
@@ -77,11 +91,14 @@ class MediaReceiver {
   template <typename Update>
   void update_track(const Peer& sender, uint8_t track_id, Update update);
 
+  // advance_cursor uses only the members before peers_.
+  std::vector<TrackCursor> cursors_;
+  PacketSink* const sink_;
+  ClientStatistics& statistics_;
+  MemberId member_{};
   PeerTable& peers_;
   const Router& router_;
   EventQueue& events_;
-  ClientStatistics& statistics_;
-  MemberId member_{};
   bool skips_earlier_packets_ = false;
   std::array<std::vector<TrackReceiver>, kMaxPeerCount> tracks_;  // By slot and track id
   std::array<TimePoint, kMaxPeerCount> introduction_times_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "base/payload.h"
@@ -33,6 +34,16 @@ class ReorderBuffer {
   // Reports what the first held packet waits for as lost.
   void abandon_first_range(Output& output) { release_packets(1, output); }
 
+  // Requires is_empty(). The packets before `next_sequence` have been delivered without the buffer.
+  void skip_delivered_packets(uint64_t next_sequence) { next_sequence_ = next_sequence; }
+
+  // Whether it has no packet, and no gap that is still to be reported.
+  bool is_empty() const {
+    return held_packets_.empty() &&
+           std::ranges::all_of(declared_gaps_, [&](const DeclaredGap& gap) {
+             return gap.range.end <= next_sequence_;
+           });
+  }
   uint64_t get_next_sequence() const { return next_sequence_; }
   bool is_waiting() const { return !held_packets_.empty(); }
   // Returns the packets that were declared lost, and have not been reported as a gap yet.

@@ -22,6 +22,8 @@ constexpr Duration kMaxRetryDelay = 15s;
 constexpr Duration kRetryDelayPerPacket = 30ms;
 // Keyframes that never arrive whole take at most the inverse of this share of the path's time.
 constexpr int kRetryDelayFrameRatio = 5;
+// After this many, the mean frame interval is within an eighth of its limit.
+constexpr uint64_t kMinIntervalSampleCount = 16;
 constexpr uint64_t kMinRateSampleCount = 16;
 
 }  // namespace
@@ -58,6 +60,24 @@ bool TrackReceiver::handle_packet(TimePoint now, TrackKind kind, const ParsedPac
   progress_time_ = now;
   delivery_deadline_ = now + kMaxRepairDuration;
   return true;
+}
+
+bool TrackReceiver::is_steady(uint64_t next_sequence) const {
+  return buffer_.is_empty() && buffer_.get_next_sequence() == next_sequence &&
+         end_sequence_ == next_sequence && !needs_keyframe_ &&
+         arrival_time_ >= keyframe_repeat_time_ &&
+         interval_sample_count_ >= kMinIntervalSampleCount;
+}
+
+void TrackReceiver::apply_cursor(const TrackCursor& cursor) {
+  buffer_.skip_delivered_packets(cursor.next_sequence);
+  sample_.count.sent += cursor.next_sequence - cursor.first_sequence;
+  end_sequence_ = cursor.next_sequence;
+  time_ = arrival_time_ = progress_time_ = frame_start_time_ = cursor.arrival_time;
+  delivery_deadline_ = cursor.arrival_time + kMaxRepairDuration;
+  is_frame_complete_ = cursor.is_end_of_frame;
+  frame_start_sequence_ = end_sequence_ - 1;
+  frame_arrival_count_ = 1;
 }
 
 RepairMessage TrackReceiver::make_keyframe_request(TimePoint now) {
@@ -155,6 +175,7 @@ void TrackReceiver::measure_frame_interval(TimePoint now, const PacketHeader& he
   if (header.sequence == end_sequence_ && is_frame_complete_) {
     // A longer interval is a pause of the track, and does not predict the next one.
     frame_interval_ += (std::min(now - arrival_time_, kAudioRepairDuration) - frame_interval_) / 8;
+    ++interval_sample_count_;
   }
   if (is_frame_complete_ || header.starts_independent_frame || now - kPauseMargin > arrival_time_) {
     frame_start_time_ = now;

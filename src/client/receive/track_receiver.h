@@ -3,6 +3,7 @@
 #include "client/common/event_queue.h"
 #include "client/receive/loss_reporter.h"
 #include "client/receive/reorder_buffer.h"
+#include "client/receive/track_cursor.h"
 
 namespace listcast::client {
 
@@ -28,6 +29,11 @@ class TrackReceiver final : private ReorderBuffer::Output {
                      const Payload& storage = {});
   // Declares that nothing should wait for the packets of `range`.
   void add_gap(SequenceRange range, GapReason reason) { buffer_.add_gap(range, reason, *this); }
+  // Whether it has delivered everything before `next_sequence`, and needs to see no further packet
+  // that follows in order.
+  bool is_steady(uint64_t next_sequence) const;
+  // `cursor` was opened in a steady state, and has delivered at least one packet.
+  void apply_cursor(const TrackCursor& cursor);
   RepairMessage make_keyframe_request(TimePoint now);
   // The video has paused before `end_sequence`, and this client should have all of it. With 0, the
   // sender announces no pause to this client.
@@ -100,6 +106,7 @@ class TrackReceiver final : private ReorderBuffer::Output {
   uint64_t frame_arrival_count_ = 0;
   TimePoint slow_frame_time_ = TimePoint::min();
   Duration frame_interval_{};
+  uint64_t interval_sample_count_ = 0;
   // When an arriving packet last advanced the delivery.
   TimePoint progress_time_ = TimePoint::min();
   // Bounds the time between two deliveries while the sender keeps sending to this receiver.

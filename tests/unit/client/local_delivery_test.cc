@@ -19,12 +19,17 @@ class LocalDeliveryTest : public CallFixture {
   struct Browser;
 
   // One core. Its deadline is read only when the contract of ClientOptions::wake_driver says so.
-  struct Member final : Listener {
+  struct Member final : Listener, PacketSink {
+    void handle_packet(TimePoint /*now*/, const PacketView& packet,
+                       const Payload& /*storage*/) override {
+      ++cursor_packet_count;
+      on_packet(packet);
+    }
     void on_packet(const PacketView& packet) override {
       const FlowKey key{packet.sender_id, packet.track_id};
       EXPECT_EQ(packet.sequence, std::exchange(next_sequences[key], packet.sequence + 1));
       if (browser->member != this) return;
-      EXPECT_FALSE(browser->left_sources.contains(std::string(packet.sender_identity)));
+      EXPECT_FALSE(browser->left_sources.contains(packet.sender_id));
       const auto frame = ByteReader(packet.payload).read<uint32_t>();
       std::vector<uint32_t>& frames = browser->frames[key];
       EXPECT_TRUE(packet.track_id != kAudio || frames.empty() || frames.back() < frame)
@@ -43,6 +48,7 @@ class LocalDeliveryTest : public CallFixture {
     std::unique_ptr<ClientCore> core;
     TimePoint deadline;
     bool needs_keyframe = true;
+    uint64_t cursor_packet_count = 0;
     uint64_t target_rate = kUnlimitedBitRate;
     std::map<FlowKey, uint64_t> next_sequences;
   };
@@ -59,7 +65,7 @@ class LocalDeliveryTest : public CallFixture {
     std::string identity;
     Host* host = nullptr;
     Member* member = nullptr;
-    std::set<std::string> left_sources;
+    std::set<uint32_t> left_sources;
     std::map<FlowKey, std::vector<uint32_t>> frames;
     const uint8_t* last_payload = nullptr;
 
@@ -123,7 +129,8 @@ class LocalDeliveryTest : public CallFixture {
                       .token = create_token(browser.identity),
                       .site = cluster_.config.sites[0].name,
                       .shared_port = host.shared_port,
-                      .wake_driver = [&member] { member.deadline = {}; }},
+                      .wake_driver = [&member] { member.deadline = {}; },
+                      .packet_sink = &member},
         *host.port, random_);
     return *member.core;
   }
@@ -164,7 +171,6 @@ class LocalDeliveryTest : public CallFixture {
     for (const uint8_t track_id : {kVideo, kHighLayer})
       browser.get_core().send(now(), track_id, payload, flags);
     browser.member->deadline = {};
-    for (Member& member : browser.host->members) dispatch_events(*member.core, member);
   }
 
   void run_call(Duration duration) {
@@ -191,7 +197,7 @@ class LocalDeliveryTest : public CallFixture {
     for (const Browser& sender : browsers_) {
       for (Browser& receiver : browsers_) {
         const bool is_expected =
-            &sender != &receiver && !receiver.left_sources.contains(sender.identity);
+            &sender != &receiver && !receiver.left_sources.contains(sender.get_id());
         for (const uint8_t track_id : {kAudio, kHighLayer}) {
           EXPECT_EQ(count_frames(sender, receiver, track_id), is_expected ? 50 : 0)
               << sender.identity << " to " << receiver.identity << ", track " << int{track_id};
@@ -200,12 +206,12 @@ class LocalDeliveryTest : public CallFixture {
     }
   }
 
-  void toggle_source(Browser& browser, const std::string& identity) {
-    if (browser.left_sources.erase(identity) > 0) {
-      browser.get_core().join_source(now(), identity);
+  void toggle_source(Browser& browser, const Browser& source) {
+    if (browser.left_sources.erase(source.get_id()) > 0) {
+      browser.get_core().join_source(now(), source.identity);
     } else {
-      browser.get_core().leave_source(now(), identity);
-      browser.left_sources.insert(identity);
+      browser.get_core().leave_source(now(), source.identity);
+      browser.left_sources.insert(source.get_id());
     }
     browser.member->deadline = {};
   }
@@ -226,7 +232,22 @@ TEST_P(LocalDeliveryTest, CallOnOneHostSendsNoMediaAndStoresEachPacketOnce) {
   EXPECT_LT(hosts_[0].sent_size, 4000);
   ++frame_count_;
   send_frame(browsers_[0]);
+  run_for(1ms);
   EXPECT_EQ(browsers_[1].last_payload, browsers_[2].last_payload);
+}
+
+TEST_P(LocalDeliveryTest, CursorsCarryMostPacketsAndKeepTheCounters) {
+  start_browsers({0, 0, 1});
+  run_call(10s);
+  for (const Browser& browser : browsers_) {
+    size_t packet_count = 0;
+    for (const auto& [key, frames] : browser.frames) {
+      packet_count += frames.size();
+      EXPECT_GT(browser.get_core().find_peer_status(key.first)->receive_time, now() - 25ms);
+    }
+    EXPECT_EQ(browser.get_core().get_statistics().delivered_packet_count, packet_count);
+    EXPECT_GT(browser.member->cursor_packet_count, 0.8 * packet_count);
+  }
 }
 
 TEST_P(LocalDeliveryTest, CallOnOneHostNeedsNoNetwork) {
@@ -300,7 +321,7 @@ TEST_P(LocalDeliveryTest, RandomMovesFiltersAndLossKeepOrderUniquenessAndLeaves)
         browser.host->loss_ratio = random_.draw_below(2) == 0 ? 0.2 : 0;
         break;
       case 1:
-        if (&other != &browser) toggle_source(browser, other.identity);
+        if (&other != &browser) toggle_source(browser, other);
         break;
       default:
         move_browser(browser, random_.draw_below(hosts_.size()), random_.draw_duration(0ms, 500ms));
@@ -309,6 +330,16 @@ TEST_P(LocalDeliveryTest, RandomMovesFiltersAndLossKeepOrderUniquenessAndLeaves)
   }
   for (Host& host : hosts_) host.loss_ratio = 0;
   run_call(2s);
+  // The video between two hosts returns once rate control has lifted its limits.
+  const auto is_limited = [](const Browser& browser) {
+    const ClientStatistics statistics = browser.get_core().get_statistics();
+    return std::min(statistics.uplink_estimate_bps.value_or(UINT64_MAX),
+                    statistics.downlink_estimate_bps.value_or(UINT64_MAX)) < 3e6;
+  };
+  for (int second = 0; second < 10 && std::ranges::any_of(browsers_, is_limited); ++second) {
+    run_call(1s);
+  }
+  run_call(500ms);
   expect_complete_flows();
 }
 

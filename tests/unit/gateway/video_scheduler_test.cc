@@ -126,9 +126,9 @@ class VideoSchedulerTest : public ::testing::TestWithParam<int> {
     for (size_t index = 0; index < get_frame_size(layer); ++index, ++sequence) {
       const std::array<uint8_t, 1> payload{static_cast<uint8_t>(sequence)};
       work_ += from_seconds(kReceptionShare * to_seconds(packet_cost_));
-      browser.registration.push_packet(
-          now_, layer,
-          rtp::SourcePacket({.track_id = layer, .sequence = sequence, .payload = payload}));
+      const rtp::SourcePacket packet({.track_id = layer, .sequence = sequence, .payload = payload});
+      if (browser.registration.admit_packet(now_, layer, packet))
+        browser.deliver_video(now_, packet, /*is_shed=*/false);
     }
   }
 
