@@ -58,6 +58,8 @@ A pause was harder than a kill, because a page needs 0.5 s to notice it. The gap
 A saturated thread batches, so audio survives to about 1.65 times the load that the first columns extrapolate to one core. Joins stop where the failure of one other gateway would give 1.35, and standbys at 1.5.
 With video in calls of five, 20 and 40 members took 0.33 and 0.62. The constants of a member's estimated cost, and a video packet's 0.4 of another packet's, are rough fits to these points.
 
+After the redesign, a received video costs 0.0005 of a core from the same gateway, and a member of a call of six 0.007, or 0.011 if all others are elsewhere. So a video's estimate is now 0.001, not 0.002.
+
 - **A time constant of 250 ms refused joins at 60% CPU.** Noise, the joins' own work and the worker's time added up to the limit. It is now 1 s, the worker's time counts as usable, and a new member's estimate decays as the measurement rises.
 - **A limit of 92% admitted 72 video members** at 20 joins per second, and the gateway kept shedding. At 85% and 10 joins per second it admits 65 to 71, and sheds nothing.
 - **A fixed estimate for a member without an offer** admitted 14 video members in 100 ms at 75% CPU. It is now at least the present members' mean.

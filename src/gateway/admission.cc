@@ -13,7 +13,7 @@ namespace {
 constexpr double kMemberUtilization = 0.003;
 constexpr double kSentVideoUtilization = 0.002;
 constexpr double kAudioUtilization = 0.001;
-constexpr double kVideoUtilization = 0.002;
+constexpr double kVideoUtilization = 0.001;
 constexpr size_t kAssumedCallSize = 3;
 // The assumption weighs as much as this many measured members.
 constexpr double kAssumptionWeight = 8;

@@ -4,7 +4,7 @@ namespace listcast::gateway {
 namespace {
 
 // A stall or a keyframe can need more, which is then freed.
-constexpr size_t kMaxRetainedSize = 16 * 1024;
+constexpr size_t kMaxRetainedSize = 48 * 1024;
 
 }  // namespace
 
