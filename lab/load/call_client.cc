@@ -136,9 +136,6 @@ void CallClient::on_roster_changed(const RosterInfo& roster) {
     for (const std::string& identity : member.source_filter.identities) {
       entry.excluded_sources.push_back(parse_identity(identity));
     }
-    if (rtp_ && context_.machine.uses_webrtc(entry.participant)) {
-      rtp_->webrtc_member_ids.insert(member.member_id);
-    }
   }
   record_roster(roster.call_id, roster.version, std::move(members));
 }
@@ -162,7 +159,7 @@ void CallClient::record_delivery(const PacketView& packet) {
         verify_payload({call_index_, sender, packet.sender_id, packet.track_id, packet.sequence},
                        packet.payload));
   }
-  const bool is_from_browser = rtp_->webrtc_member_ids.contains(packet.sender_id);
+  const bool is_from_browser = context_.machine.uses_webrtc(sender);
   // A gateway passes sender reports on.
   if (is_from_browser && rtp::parse_rtcp(packet.payload)) return;
   browser::ReceivedPacket media = browser::depacketize_media(
@@ -187,8 +184,9 @@ void CallClient::on_packet(const PacketView& packet) {
   }
 }
 
+// The SDK's sequence numbers and gaps do not describe what a browser has submitted.
 void CallClient::on_gap(const Gap& gap) {
-  if (rtp_ && rtp_->webrtc_member_ids.contains(gap.sender_id)) return;
+  if (rtp_ && context_.machine.uses_webrtc(parse_identity(gap.sender_identity))) return;
   context_.media.record_gap(context_.to_record_time(context_.now), incarnation_, gap.sender_id,
                             gap.track_id, gap.first_sequence, gap.count);
 }

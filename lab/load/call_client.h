@@ -36,8 +36,6 @@ class CallClient final : public Client, private Listener {
     // Indexed by MediaPacket::is_video.
     std::array<browser::Packetizer, 2> packetizers{browser::Packetizer(1), browser::Packetizer(2)};
     LabeledDeliveries deliveries;
-    // The SDK's sequence numbers and gaps do not describe what these members have submitted.
-    std::set<uint32_t> webrtc_member_ids;
   };
 
   void on_request_completed(const RequestResult& result) override;

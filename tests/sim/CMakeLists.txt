@@ -66,6 +66,22 @@ add_test(NAME sim.replay COMMAND listcast-sim --seed 1000 --count 12 --check-rep
 foreach(seed 1202 1275 123 257 253)
   add_test(NAME sim.gateways.seed_${seed} COMMAND listcast-sim --gateways --seed ${seed})
 endforeach()
+# A sender's first packets reach an SDK member before the roster that names it; a whole call moves.
+foreach(seed 785 5151)
+  add_test(NAME sim.gateways.seed_${seed} COMMAND listcast-sim --gateways --seed ${seed})
+endforeach()
+# Known issues (README.md): a return to a gateway loses packets, and a cut stops media for over 1 s.
+set(failing_seeds 997 892)
+set(failed_promises recovery P5)
+foreach(seed promise IN ZIP_LISTS failing_seeds failed_promises)
+  add_test(NAME sim.gateways.seed_${seed}
+    COMMAND listcast-sim --gateways --seed ${seed} --expect-failure ${promise})
+endforeach()
+# Only those two issues may fail a seed, and fewer than ten.
+add_test(NAME sim.gateways.batch COMMAND listcast-sim --gateways --count 200)
+set_tests_properties(sim.gateways.batch PROPERTIES
+  PASS_REGULAR_EXPRESSION "\n[0-9] of 200 seeds"
+  FAIL_REGULAR_EXPRESSION "\\): [^Pr]|\\): P[^5]|(relay_faults|link_loss)\\): |measured in only")
 add_test(NAME sim.gateways.replay COMMAND listcast-sim --gateways --seed 2 --count 8 --check-replay)
 
 # Each planted bug must make some seed fail with the promise that it breaks.
