@@ -7,6 +7,7 @@ export interface SocketPeer {
   /** `silent`: every packet is lost. `stalled`: those of TCP are. `closed`: TCP is refused. */
   link: "up" | "silent" | "stalled" | "closed";
   dropsMedia: boolean;
+  openDelayMs?: number;
   /** Firefox delays a WebSocket by up to 60 s, depending on this count. */
   refusedSocketCount: number;
   handleMessage(socket: FakeSocket, message: BrowserMessage): void;
@@ -31,7 +32,7 @@ export class FakeSocket extends EventTarget {
       this.readyState = FakeSocket.OPEN;
       this.dispatchEvent(new Event("open"));
       this.onopen?.();
-    }, LATENCY_MS);
+    }, peer.openDelayMs ?? LATENCY_MS);
   }
 
   send(text: string): void {

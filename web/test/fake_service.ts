@@ -27,6 +27,7 @@ export class FakeGateway implements SocketPeer {
   /** The requests that get `gateway_full`, with a retry time of 2 s. */
   refusedRequests: ("join" | "standby" | "urgent")[] = [];
   dropsMedia = false;
+  openDelayMs?: number;
   isIsolated = false;
   isPartitioned = false;
   reachesCluster = true;

@@ -47,6 +47,14 @@ test("a join whose gateway stops after the socket has opened completes within 2 
   deepEqual([service.room.state, service.room.gateway], ["connected", "a1"]);
 });
 
+test("a join's timeout_ms is an integer, although the page's clock is not", async () => {
+  const service = new FakeService(2);
+  performance.now = () => service.clock.nowMs * 1.001;
+  service.getGateway("a0").openDelayMs = 250;
+  await service.connectRoom(service.gateways);
+  deepEqual(service.listMessages("join").map((join) => Number.isInteger(join.timeout_ms)), [true]);
+});
+
 test("the standby is on another machine", async () => {
   const service = createMachineService();
   await service.connectRoom();
