@@ -58,3 +58,19 @@ arenas of its 32 HTTP threads, which the monitor's lookups of varying size fill 
 request: 20,000 identical lookups added 4 KiB after the first 300. The relays' slope fits their bounded logs
 of ended verdicts and failovers, which fill slowly at this load. Neither cause was confirmed with a heap
 profile, and no run has lasted longer than 30 minutes.
+
+## Browser churn
+
+A report (U6) said that directory nodes grew without a plateau over 10 minutes of churn, and that the monitor's CPU rose from 2 to 15%. A run of 22 minutes
+with 19 browser joins per second (one directory node, two relays, two gateways, a busy machine) gave:
+
+| Minute | 1 | 5 | 10 | 15 | 19 | 22 |
+|---|---|---|---|---|---|---|
+| Directory node, MB | 32 | 45 | 58 | 66 | 69 | 69 |
+| Monitor, MB | 32 | 33 | 35 | 36 | 36 | 37 |
+| Monitor, % of a core | 1.0 | 1.1 | 1.1 | 1.1 | 1.2 | 1.4 |
+| A gateway, MB | 66 | 92 | 104 | 104 | 104 | 113 |
+| A relay, MB | 31 | 31 | 31 | 31 | 31 | 31 |
+
+The directory keeps ended calls until its purge, which runs every 10 minutes, so it levels off after about 20. The gateway's last step coincided with
+a rise of the machine's load. The monitor's rise did not occur, and nothing was changed. The report's calls had video, and these had audio only.
