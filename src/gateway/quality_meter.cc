@@ -34,7 +34,7 @@ double QualityMeter::Hop::update_loss() {
 
 QualityMeter::Arrivals& QualityMeter::get_arrivals(uint32_t member_id) {
   const auto found = std::ranges::find(arrivals_, member_id, &Arrivals::member_id);
-  return found != arrivals_.end() ? *found : arrivals_.emplace_back(member_id);
+  return found != arrivals_.end() ? *found : arrivals_.emplace_back(Arrivals{member_id});
 }
 
 void QualityMeter::count_packet(const rtp::SourcePacket& packet, uint8_t source_track_id) {

@@ -56,7 +56,7 @@ int set_entry(const FileDescriptor& map, const void* key, const void* value) {
 std::vector<bpf_insn> assemble_program(int route_map, int socket_map) {
   constexpr uint8_t kMove = BPF_ALU64 | BPF_MOV | BPF_X;
   constexpr uint8_t kSet = BPF_ALU64 | BPF_MOV | BPF_K;
-  constexpr uint8_t kAdd = BPF_ALU64 | BPF_ADD | BPF_K;
+  constexpr uint8_t kAdd = BPF_ALU64 | BPF_ADD | BPF_K;  // NOLINT(misc-redundant-expression)
   constexpr uint8_t kStore64 = BPF_ST | BPF_MEM | BPF_DW;
   constexpr uint8_t kSkipIfEqual = BPF_JMP | BPF_JEQ | BPF_K;
   constexpr uint8_t kCall = BPF_JMP | BPF_CALL;
