@@ -78,16 +78,23 @@ def test_backend_message_reaches_both_clients(call):
 
 
 def test_client_that_unmutes_itself_is_not_heard(call):
+    # This receiver shares the sender's gateway, and pat does not.
+    ned = call.start_node_client()
+    ned.connect_room(call.get_url(), call.create_livekit_token("ned"))
+    ned.wait_for_media("ann", "audio")
     set_microphone_muted(call, "ann", True)
-    deadline = time.monotonic() + 2
+    deadline = time.time() + 2
     call.ann.wait_for_script("return !room.localParticipant.isMicrophoneEnabled")
     call.ann.run_script("await room.localParticipant.setMicrophoneEnabled(true)")
     call.pat.wait_for_script(
         "return room.remoteParticipants.get('ann').mutedSources.includes('microphone')"
     )
-    time.sleep(max(0, deadline - time.monotonic()))
+    time.sleep(max(0, deadline - time.time()))
     packet_count = call.pat.read_statistic("ann", "microphone", "packetsReceived")
     call.pat.wait_for_media("ann", "camera")
+    # The fake microphone beeps once per second.
+    wait_until(lambda: ned.list_media_times("ann", "video", deadline + 1.2))
+    assert ned.list_media_times("ann", "audio", deadline) == []
     assert call.pat.read_statistic("ann", "microphone", "packetsReceived") == packet_count
     set_microphone_muted(call, "ann", False)
     call.ann.run_script("await room.localParticipant.setMicrophoneEnabled(true)")
