@@ -73,6 +73,7 @@ class BrowserSession final : MediaConnection::Handler,
   void handle_request(const StateRequest& request);
   void handle_request(const HeartbeatRequest& request);
   void handle_request(const DataRequest& request);
+  void handle_request(const ProfileRequest& request);
   void handle_request(const LeaveRequest& request);
   void create_client(const std::string& token, uint64_t join_order = 0);
   // Returns whether the browser has been sent to the call's gateway.

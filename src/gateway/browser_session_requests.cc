@@ -273,6 +273,11 @@ void BrowserSession::handle_request(const DataRequest& request) {
   }
 }
 
+void BrowserSession::handle_request(const ProfileRequest& request) {
+  require_state({State::kActive});
+  client_->core.update_profile(now_, request.update);
+}
+
 void BrowserSession::handle_request(const LeaveRequest& request) {
   if (!client_ && request.resumption) resume_membership(*request.resumption, /*is_leave=*/true);
   if (!client_) return close_session();

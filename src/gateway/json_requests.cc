@@ -183,6 +183,19 @@ DataRequest read_data(const json& message) {
   return request;
 }
 
+ProfileRequest read_profile(const json& message) {
+  ProfileUpdate update;
+  if (message.contains("name")) update.name = read_text(message, "name");
+  if (message.contains("metadata")) update.metadata = read_text(message, "metadata");
+  const json& attributes = get_field(message, "attributes", Type::object);
+  for (const auto& [key, value] : attributes.items()) {
+    if (!value.is_string())
+      throw SignalingError("invalid_message", "expected strings in \"attributes\"");
+    update.attributes[key] = value;
+  }
+  return {std::move(update)};
+}
+
 Request read_request(json message, const std::string& type) {
   if (type == "join") return read_join(message);
   if (type == "join_confirmation") return JoinConfirmationRequest{};
@@ -199,6 +212,7 @@ Request read_request(json message, const std::string& type) {
   if (type == "answer_applied") return AnswerAppliedRequest{};
   if (type == "state") return read_state(message);
   if (type == "data") return read_data(message);
+  if (type == "update_profile") return read_profile(message);
   if (type == "heartbeat") return HeartbeatRequest{};
   if (type == "leave")
     return message.contains("record") ? LeaveRequest{read_resumption(message)} : LeaveRequest{};

@@ -232,11 +232,16 @@ json describe(const DataResultEvent& event) {
   return message;
 }
 
-// This protocol has no message for these.
-std::string format_content(const RequestResultEvent& /*event*/) {
-  return "";
+std::string format_content(const RequestResultEvent& event) {
+  const RequestResult& result = event.result;
+  if (result.outcome == RequestOutcome::kUnknown) return "";
+  json message = {{"type", "profile_result"}};
+  if (result.outcome == RequestOutcome::kRefused)
+    message["error"] = {{"code", to_string(result.error)}, {"message", result.message}};
+  return http::serialize_json(message);
 }
 
+// This protocol has no message for these.
 std::string format_content(const ConnectedEvent& /*event*/) {
   return "";
 }

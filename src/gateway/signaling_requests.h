@@ -126,6 +126,11 @@ struct DataRequest {
   std::map<uint32_t, uint64_t> received_ids;
 };
 
+// A RequestResultEvent answers it.
+struct ProfileRequest {
+  ProfileUpdate update;
+};
+
 struct HeartbeatRequest {};
 
 struct LeaveRequest {
@@ -133,15 +138,17 @@ struct LeaveRequest {
   std::optional<ResumeRequest> resumption;
 };
 
-using Request = std::variant<JoinRequest, JoinConfirmationRequest, CancelJoinRequest, ProbeRequest,
-                             StandbyRequest, ResumeRequest, OfferMessage, AnswerAppliedRequest,
-                             StateRequest, HeartbeatRequest, DataRequest, LeaveRequest>;
+using Request =
+    std::variant<JoinRequest, JoinConfirmationRequest, CancelJoinRequest, ProbeRequest,
+                 StandbyRequest, ResumeRequest, OfferMessage, AnswerAppliedRequest, StateRequest,
+                 HeartbeatRequest, DataRequest, ProfileRequest, LeaveRequest>;
 
 // Returns the name by which an ErrorEvent refers to `request`.
 inline std::string_view get_request_type(const Request& request) {
   constexpr std::array<std::string_view, std::variant_size_v<Request>> kTypes{
       "join",  "join_confirmation", "cancel_join", "probe",     "standby", "resume",
-      "offer", "answer_applied",    "state",       "heartbeat", "data",    "leave"};
+      "offer", "answer_applied",    "state",       "heartbeat", "data",    "update_profile",
+      "leave"};
   return kTypes[request.index()];
 }
 

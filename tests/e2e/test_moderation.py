@@ -70,6 +70,18 @@ def test_both_clients_see_profiles_and_room_metadata(call):
                 (member) => {profile}.name === "Zoë" && {profile}.attributes.a === "1")""")
 
 
+def test_page_updates_its_profile_in_order_once_it_has_the_grant(call):
+    script = """const updates = values.map((update) => room.localParticipant.updateProfile(update));
+        return Promise.all(updates.map((result) => result.catch(({ code }) => code)));"""
+    assert call.pat.run_script(script, {"name": "Pat"}) == ["permission_denied"]
+    call.cluster.run_command("call", "update-member", "standup", "pat", "--update-profile=true")
+    updates = [{"attributes": {"hand": "1"}}, {"name": 5}, {"name": "n" * 257},
+               {"attributes": {"hand": "2"}}]
+    expected = [None, "invalid_message", "invalid_argument", None]
+    wait_until(lambda: call.pat.run_script(script, *updates) == expected)
+    call.ann.wait_for_script("return room.remoteParticipants.get('pat').attributes.hand === '2'")
+
+
 def test_backend_message_reaches_both_clients(call):
     call.pat.run_script("room.on('dataReceived', (message) => (window.received = message))")
     call.backend.run_script("await rooms.sendData('standup', Uint8Array.of(65), 0, {topic: 't'})")

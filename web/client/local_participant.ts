@@ -6,16 +6,19 @@ import { LocalTrackPublication } from "./local_track.js";
 import type { LocalTrackHost, PublishOptions } from "./local_track.js";
 import { supportsVideoCodec } from "./media_connection.js";
 import { checkText, EMPTY_PROFILE, LIMITS, ListcastError } from "./protocol.js";
-import type { Grants, MutedSource, QualityReport } from "./protocol.js";
+import type { Grants, MutedSource, Profile, QualityReport } from "./protocol.js";
 
 /** @internal */
 export interface LocalParticipantHost extends LocalTrackHost {
   sendText(text: string): Promise<TextReceipt>;
   sendData(payload: Uint8Array, options: DataOptions): Promise<DataReceipt>;
+  updateProfile(update: Partial<Profile>): Promise<void>;
   handlePublicationChange(publication: LocalTrackPublication, isPublished: boolean): void;
   handleTrackReplacement(publication: LocalTrackPublication): void;
 }
 
+// Above any valid update, and below the size at which a gateway closes the connection.
+const MAX_PROFILE_UPDATE_BYTES = 64 * 1024;
 // Voice processing would damage music. restrictOwnAudio keeps the call's own sound out instead.
 const SCREEN_CAPTURE_OPTIONS = {
   video: true,
@@ -64,6 +67,15 @@ export class LocalParticipant {
   setMetadata(metadata: string): void {
     this.sharedMetadata = checkText("metadata", metadata, LIMITS.metadataBytes);
     this.host.handleStateChange();
+  }
+
+  /**
+   * Changes the given parts of `profile`, which needs the grant `update_profile`. An attribute with
+   * an empty value is removed. The promise resolves when the change is saved.
+   */
+  async updateProfile(update: Partial<Profile>): Promise<void> {
+    checkText("the update", JSON.stringify(update), MAX_PROFILE_UPDATE_BYTES);
+    return this.host.updateProfile(update);
   }
 
   /** Replaces an earlier publication of the same source. */

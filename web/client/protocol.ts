@@ -153,6 +153,7 @@ export type GatewayMessage =
   | { type: "messages"; messages: IncomingMessage[] }
   | { type: "receipts"; receipts: Receipt[] }
   | ({ type: "data" } & IncomingData)
+  | { type: "profile_result"; error?: { code: string; message: string } }
   | ({ type: "data_result" } & DataResult)
   | { type: "resumption"; record: string; ice_servers?: RTCIceServer[] }
   | { type: "error"; code: string; message: string; fatal: boolean; request?: string; retry_after_ms?: number };
@@ -167,6 +168,7 @@ export interface JoinParameters {
 
 export type BrowserMessage =
   | ({ type: "join" | "cancel_join" } & JoinParameters)
+  | ({ type: "update_profile" } & Partial<Profile>)
   | { type: "standby"; record: string; urgent?: boolean }
   | { type: "probe"; record: string; reads_roster?: boolean }
   | { type: "resume" | "leave"; record?: string; attempt: number }

@@ -10,6 +10,7 @@ import { LocalParticipant } from "./local_participant.js";
 import type { LocalTrackPublication } from "./local_track.js";
 import { MAX_RECEIVERS_PER_KIND } from "./media_connection.js";
 import type { MediaOptions } from "./media_connection.js";
+import { ProfileUpdates } from "./profile_updates.js";
 import { checkText, EMPTY_PROFILE, LIMITS, ListcastError } from "./protocol.js";
 import type {
   DesiredState,
@@ -99,6 +100,10 @@ export class Room extends Emitter<RoomEvents> {
   readonly localParticipant = new LocalParticipant({
     sendText: (text) => this.sendText(text),
     sendData: (payload, options) => this.sendData(payload, options),
+    updateProfile: (update) => {
+      this.requireSession("updateProfile");
+      return this.profileUpdates.addUpdate(update);
+    },
     findSender: (publication) => this.session?.active?.media.senders.get(publication)?.sender,
     handleStateChange: () => this.session?.synchronize(),
     handlePublicationChange: (publication, isPublished) => {
@@ -115,6 +120,9 @@ export class Room extends Emitter<RoomEvents> {
   private leftSenders = new Set<string>();
   private chat = new Chat();
   private data = this.createDataMessages();
+  private readonly profileUpdates = new ProfileUpdates((message) =>
+    this.joinedConnection?.sendMessage(message),
+  );
   // The connection that has joined or resumed last.
   private joinedConnection?: GatewayConnection;
   private receipts: Receipt[] = [];
@@ -260,6 +268,7 @@ export class Room extends Emitter<RoomEvents> {
     this.session = undefined;
     this.localParticipant.stopPublishing();
     if (!session) return;
+    this.profileUpdates.failUpdates(reason);
     this.data.failMessages(reason);
     this.data = this.createDataMessages();
     this.joinedConnection = undefined;
@@ -322,6 +331,7 @@ export class Room extends Emitter<RoomEvents> {
         this.localParticipant.memberId = message.member_id;
         this.joinedConnection = connection;
         this.data.restartConnection();
+        this.profileUpdates.sendFirstUpdate();
         return this.adoptReceivers(connection);
       case "answer":
         return this.adoptReceivers(connection);
@@ -375,6 +385,10 @@ export class Room extends Emitter<RoomEvents> {
       }
       case "data_result":
         return this.data.applyResult(message);
+      case "profile_result": {
+        const { error } = message;
+        return this.profileUpdates.applyResult(error && new ListcastError(error.code, error.message));
+      }
       case "receipts":
         this.receipts = message.receipts;
         return this.receipts.forEach((receipt) => this.chat.applyReceipt(receipt));
@@ -382,7 +396,9 @@ export class Room extends Emitter<RoomEvents> {
         this.tokenRefreshes.applyResult(message.token_version, message.accepted);
         return this.session?.synchronize();
       case "error":
-        // A gateway of release 0.5.0 does not know the type.
+        // A gateway of release 0.5.0 does not know these types.
+        if (message.request === "update_profile")
+          return this.profileUpdates.applyResult(new ListcastError(message.code, message.message));
         if (message.request === "data")
           this.data.failMessages(new ListcastError(message.code, message.message));
         return this.emit("error", new ListcastError(message.code, message.message));
