@@ -194,20 +194,19 @@ void LiveKitSignaling::report_changes() {
 
 // The gateway and the receivers enforce these anyway. The client only learns of them here.
 void LiveKitSignaling::enforce_moderation(const membership::Member& member) {
-  const SourceMask changed_sources =
-      std::exchange(muted_sources_, member.muted_sources) ^ member.muted_sources;
   for (const LiveKitPublications::Track& track : std::list(publications_.list_tracks())) {
     if (!track.is_allowed_by(member.grants)) {
       publications_.remove_track(track.info.sid());
       lk::TrackUnpublishedResponse response;
       response.set_track_sid(track.info.sid());
       send_response(&lk::SignalResponse::mutable_track_unpublished, std::move(response));
-    } else if ((changed_sources & muted_sources_ & track.get_source_mask()) != 0) {
-      // Only the user may unmute a track.
+    } else if ((member.muted_sources & track.get_source_mask()) == 0 || track.info.muted()) {
+      mute_requested_sids_.erase(track.info.sid());
+    } else if (track.is_started && mute_requested_sids_.insert(track.info.sid()).second) {
+      // Only the user may unmute a track, so the end of a mute causes no request.
       lk::MuteTrackRequest request;
       request.set_sid(track.info.sid());
       request.set_muted(true);
-      publications_.set_muted(track.info.sid(), true);
       send_response(&lk::SignalResponse::mutable_mute, std::move(request));
     }
   }

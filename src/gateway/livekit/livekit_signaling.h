@@ -109,7 +109,8 @@ class LiveKitSignaling final : public SignalingSession {
   bool has_answered_ = false;
   // The client allows only some subscribers, which no gateway can enforce. Nobody gets its tracks.
   bool restricts_subscribers_ = false;
-  SourceMask muted_sources_ = 0;
+  // The tracks that the client has been asked to mute, and has not mentioned since.
+  std::set<std::string> mute_requested_sids_;
   std::string reported_room_;
   // The client's ids, by the core's.
   std::map<RequestId, uint32_t> metadata_request_ids_;

@@ -76,6 +76,7 @@ void LiveKitSignaling::handle_request(const lk::SignalRequest& request) {
       break;
     case lk::SignalRequest::kMute:
       publications_.set_muted(request.mute().sid(), request.mute().muted());
+      mute_requested_sids_.erase(request.mute().sid());
       break;
     case lk::SignalRequest::kSubscription:
       subscriptions_.apply_subscription(request.subscription());
@@ -139,6 +140,7 @@ void LiveKitSignaling::handle_add_track(const lk::AddTrackRequest& request) {
   try {
     const LiveKitPublications::Track& track = publications_.add_track(now_, member_id_, request);
     lk::TrackPublishedResponse response;
+    mute_requested_sids_.erase(track.info.sid());
     response.set_cid(track.cid);
     *response.mutable_track() = track.info;
     if (track.is_allowed_by(get_owner().find_core()->find_grants(member_id_).value_or(Grants{})))
