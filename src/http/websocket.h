@@ -9,7 +9,7 @@
 
 namespace listcast::http {
 
-// A larger message from the peer closes the connection with status 1009.
+// By default, a larger message from the peer closes the connection with status 1009.
 inline constexpr size_t kMaxWebSocketMessageBytes = 128 * 1024;
 // A peer that leaves more than this unread is disconnected.
 inline constexpr size_t kMaxWebSocketQueueBytes = 1024 * 1024;
@@ -41,8 +41,9 @@ struct WebSocketCallbacks {
   std::function<void(std::string_view message)> handle_message;
   // Runs once, whichever end closed the connection. It must not throw.
   std::function<void()> handle_close;
-  // Runs before a message above kMaxWebSocketMessageBytes closes the connection, and may send.
+  // Runs before a message above `max_message_size` closes the connection, and may send.
   std::function<void()> handle_oversized_message;
+  size_t max_message_size = kMaxWebSocketMessageBytes;
 };
 
 // Runs on the server's event loop after the opening handshake. An exception closes the connection

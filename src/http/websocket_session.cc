@@ -192,7 +192,7 @@ class Session : public std::enable_shared_from_this<Session> {
       callbacks_ = {};
       return;
     }
-    if (input_.size() > kMaxWebSocketMessageBytes || websocket_.is_message_done()) {
+    if (input_.size() > callbacks_.max_message_size || websocket_.is_message_done()) {
       if (queue_->get_state() == SendQueue::State::kOpen)
         call_application([&] { deliver_input(); });
       input_.clear();
@@ -204,7 +204,7 @@ class Session : public std::enable_shared_from_this<Session> {
   void deliver_input() {
     if (!std::exchange(has_received_message_, true))
       queue_->set_initial_round_trip_time(stream_->read_min_round_trip_time());
-    if (input_.size() > kMaxWebSocketMessageBytes) {
+    if (input_.size() > callbacks_.max_message_size) {
       if (callbacks_.handle_oversized_message) callbacks_.handle_oversized_message();
       queue_->leave_open_state(SendQueue::State::kOversized);
     } else if (callbacks_.handle_message) {

@@ -2,13 +2,15 @@
 
 import json
 import random
+import shutil
 import time
 
 import listcast
 import pytest
 
 from harness.local_cluster import Cluster, wait_until
-from livekit_clients import LiveKitMeeting, ScriptError
+from livekit_clients import BrowserClient, LiveKitMeeting, ScriptError
+from meeting_page import start_firefox
 
 LARGE_TEXT = "x" * 15_000
 
@@ -142,7 +144,7 @@ def test_mute_and_new_publication_reach_everyone(call):
 
 def test_track_settings_select_a_layer_and_subscriptions_end_and_return(call):
     camera = "room.remoteParticipants.get('rex').getTrackPublication('camera')"
-    read_height = f"return (await {camera}.track.getReceiverStats()).frameHeight === values[0]"
+    read_height = f"return (await {camera}.track.getReceiverStats())?.frameHeight === values[0]"
     for quality, height in ((0, 180), (2, 360)):
         call.ann.run_script(f"{camera}.setVideoQuality(values[0])", quality)
         call.ann.wait_for_script(read_height, height)
@@ -194,6 +196,56 @@ def test_reconnection_to_the_same_gateway(call, scenario):
     call.ned.wait_for_media("ann")
     call.ann.publish_texts(["back"], topic=scenario)
     wait_until(lambda: call.ned.list_texts("ann", scenario) == ["back"])
+
+
+def test_firefox_joins_and_rebuilds_its_connection_at_once(call, tmp_path):
+    with start_firefox(tmp_path / "profile") as page:
+        fay = BrowserClient(page, call.page_url)
+        fay.connect_room(call.get_url("site-1"), call.create_livekit_token("fay"))
+        fay.publish_media()
+        fay.wait_for_media("ned")
+        call.ned.wait_for_media("fay", "video")
+        # It would keep the keys of its first handshake, until the gateway gives up.
+        fay.run_script("window.firstConnection = room.engine.pcManager")
+        fay.run_script("await room.simulateScenario('signal-reconnect')")
+        wait_until(lambda: fay.list_events("reconnected"))
+        assert fay.run_script("return room.engine.pcManager !== firstConnection")
+        fay.wait_for_media("ned")
+        fay.publish_texts(["back"], topic="firefox")
+        wait_until(lambda: call.ned.list_texts("fay", "firefox") == ["back"])
+        fay.run_script("await room.disconnect()")
+
+
+def test_encrypted_screen_and_camera_follow_their_elements(call):
+    """It ends the membership of both browsers in the shared call."""
+    worker = call.packages / "node_modules/livekit-client/dist/livekit-client.e2ee.worker.js"
+    shutil.copy(worker, call.cluster.directory / "livekit-page" / "worker.js")
+    for identity in ("ann", "rex"):
+        client = getattr(call, identity)
+        client.run_script(
+            """await room.disconnect();
+            const keyProvider = new livekit.ExternalE2EEKeyProvider();
+            const encryption = { keyProvider, worker: new Worker("worker.js") };
+            createRoom({ encryption, adaptiveStream: values[0] });
+            await keyProvider.setKey("passphrase");
+            await room.setE2EEEnabled(true);""",
+            identity == "ann",
+        )
+        client.connect_room(call.get_url(), call.create_livekit_token(identity, room="secret"))
+    call.rex.publish_media()
+    call.rex.publish_texts(["encrypted"], topic="e2ee")
+    wait_until(lambda: call.ann.list_texts("rex", "e2ee") == ["encrypted"])
+    call.ann.wait_for_media("rex", "audio")
+    show_track = """const track = room.remoteParticipants.get("rex").getTrackPublication(values[0])?.track;
+        if (!track) return false;
+        const element = track.attachedElements[0] ?? track.attach();
+        element.style = `position: fixed; top: 0; width: ${values[1] * 16 / 9}px`;
+        document.body.append(element);
+        return (await track.getReceiverStats())?.frameHeight;"""
+    for size, height in ((90, 180), (360, 360)):
+        wait_until(lambda: call.ann.run_script(show_track, "camera", size) == height)
+    call.rex.run_script("await room.localParticipant.setScreenShareEnabled(true)")
+    call.ann.wait_for_script(show_track, "screen_share", 90)
 
 
 def test_refusals_name_their_cause(call):

@@ -74,7 +74,7 @@ def test_oversized_and_malformed_requests_are_refused(make_cluster, livekit_pack
                 opener.open(f"{url}{path}?{query}{join_request}", timeout=5)
             assert (refusal.value.code, cause in refusal.value.read().decode()) == (status, True)
 
-    for message in (b"\xff\xff", bytes(200_000)):
+    for message in (b"\xff\xff", bytes(300_000)):
         url = f"{meeting.get_url()}/rtc/v1?{query}{encode_join_request(b'')}"
         connection = websocket.create_connection(url, timeout=5, http_no_proxy=["*"])
         with contextlib.closing(connection):

@@ -34,6 +34,9 @@ ConnectRequest read_connect_request(const GatewayConfig& config, const http::Htt
         authorization.starts_with(kScheme) ? std::string(authorization.substr(kScheme.size()))
                                            : request.query.at("access_token"));
     result.join = livekit::parse_join_request(request.query.at("join_request"));
+    // livekit-client leaves this to the server.
+    if (request.get_header_field("user-agent").find("Firefox/") != std::string_view::npos)
+      result.join.mutable_client_info()->set_browser("Firefox");
     // After a long outage, the backend's token may still admit the client.
     if (!open_record(config.keys.gateway, io::read_wall_clock(), result.token.record))
       result.token = {result.token.jwt};
@@ -92,10 +95,13 @@ void add_livekit_routes(http::Server& server, SignalingDispatcher& dispatcher,
         const auto connect =
             std::make_shared<ConnectRequest>(read_connect_request(*get_config(), request));
         const std::optional<TurnAccess> turn = renew_turn_access(*get_config(), *connect);
-        return dispatcher.accept_websocket(connect->call_name, [connect, websocket, turn] {
-          return std::make_unique<LiveKitSignaling>(websocket, std::move(connect->token),
-                                                    std::move(connect->join), turn);
-        });
+        http::WebSocketCallbacks callbacks =
+            dispatcher.accept_websocket(connect->call_name, [connect, websocket, turn] {
+              return std::make_unique<LiveKitSignaling>(websocket, std::move(connect->token),
+                                                        std::move(connect->join), turn);
+            });
+        callbacks.max_message_size = LiveKitSignaling::kMaxMessageBytes;
+        return callbacks;
       });
 }
 

@@ -1,6 +1,7 @@
 // What a LiveKitSignaling tells its client. livekit_signaling_requests.cc has the other direction.
 #include "gateway/livekit/livekit_signaling.h"
 
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include "gateway/media_connection.h"
@@ -19,6 +20,7 @@ constexpr int kPingTimeoutSeconds = 2;
 // Of a join that has waited inside the gateway. SDKs wait this long for the JoinResponse.
 constexpr Duration kJoinTimeout = 5s;
 constexpr Duration kAnswerApplicationDelay = 50ms;
+constexpr Duration kDtlsRestartTimeout = 8s;
 // Lets a load balancer see a drain first. Some SDKs rebuild everything after one refused attempt.
 constexpr Duration kMigrationDelay = 1s;
 // Three layers with their retransmissions, of each track.
@@ -77,6 +79,10 @@ const membership::Roster* LiveKitSignaling::find_roster() const {
   return core != nullptr ? core->find_directory_roster() : nullptr;
 }
 
+bool LiveKitSignaling::can_restart_dtls() const {
+  return !absl::StartsWithIgnoreCase(join_request_.client_info().browser(), "firefox");
+}
+
 void LiveKitSignaling::resume_membership() {
   state_ = State::kJoining;
   add_request(ResumeRequest{token_.record, static_cast<uint16_t>(token_.state.use_count())});
@@ -90,7 +96,12 @@ void LiveKitSignaling::handle_event(TimePoint now, const Event& event) {
 void LiveKitSignaling::handle_tick(TimePoint now) {
   now_ = now;
   if (state_ != State::kJoined || find_roster() == nullptr) return;
+  // A client would otherwise count as reconnected, with keys that this gateway lacks.
+  if (now >= handshake_deadline_)
+    return end_session(lk::LeaveRequest::RECONNECT, lk::STATE_MISMATCH);
   if (now >= migration_time_) {
+    // The leave that precedes a new peer connection must not be saved.
+    if (!can_restart_dtls()) return end_session(lk::LeaveRequest::RECONNECT, lk::MIGRATION);
     // Media continues until the client has closed this WebSocket.
     migration_time_ = kNever;
     send_leave_request(lk::LeaveRequest::RESUME, lk::MIGRATION);
@@ -160,6 +171,8 @@ void LiveKitSignaling::start_session(const membership::Roster& roster) {
     response.set_ping_timeout(kPingTimeoutSeconds);
     response.set_fast_publish(true);
     if (turn_) *response.add_ice_servers() = describe_turn_server(*turn_);
+    if (!can_restart_dtls())
+      response.mutable_client_configuration()->set_resume_connection(lk::DISABLED);
     for (const rtp::Codec& codec : rtp::kCodecs)
       response.add_enabled_publish_codecs()->set_mime(format_mime_type(codec.kind, codec.name));
     send_response(&lk::SignalResponse::mutable_join, std::move(response));
@@ -244,6 +257,7 @@ void LiveKitSignaling::handle_content(const AnswerEvent& event) {
   const auto& sids = subscriptions_.get_assigned_sids();
   answer.mutable_mid_to_track_id()->insert(sids.begin(), sids.end());
   send_response(&lk::SignalResponse::mutable_answer, std::move(answer));
+  if (event.offer.dtls) handshake_deadline_ = now_ + kDtlsRestartTimeout;
   // No packet leaves before DTLS, which follows the first answer.
   answer_confirmation_time_ =
       std::exchange(has_answered_, true) ? now_ + kAnswerApplicationDelay : now_;
@@ -399,6 +413,7 @@ void LiveKitSignaling::handle_content(const RequestResultEvent& event) {
 }
 
 void LiveKitSignaling::handle_content(const ConnectedEvent& /*event*/) {
+  handshake_deadline_ = kNever;
   data_->start_association(now_);
 }
 

@@ -13,6 +13,9 @@ namespace listcast::gateway {
 // token has the record, the SyncState has the tracks, and a new certificate restarts DTLS.
 class LiveKitSignaling final : public SignalingSession {
  public:
+  // A SyncState has an offer and an answer, with about 4 kB for each remote video.
+  static constexpr size_t kMaxMessageBytes = 2 * http::kMaxWebSocketMessageBytes;
+
   // `turn` is for a client that reconnects.
   LiveKitSignaling(std::shared_ptr<http::WebSocket> websocket, livekit::AccessToken token,
                    lk::JoinRequest join_request, const std::optional<TurnAccess>& turn = {});
@@ -58,6 +61,8 @@ class LiveKitSignaling final : public SignalingSession {
   void handle_content(const auto& /*event*/) {}
 
   const membership::Roster* find_roster() const;
+  // Whether the client answers a new certificate with a new handshake.
+  bool can_restart_dtls() const;
   void start_session(const membership::Roster& roster);
   // Tells the client and the gateway what has changed.
   void report_changes();
@@ -106,6 +111,8 @@ class LiveKitSignaling final : public SignalingSession {
   TimePoint answer_confirmation_time_ = kNever;
   // When a drain asks the client to move.
   TimePoint migration_time_ = kNever;
+  // Of the DTLS handshake of a client that has reconnected.
+  TimePoint handshake_deadline_ = kNever;
   bool has_answered_ = false;
   // The client allows only some subscribers, which no gateway can enforce. Nobody gets its tracks.
   bool restricts_subscribers_ = false;

@@ -50,7 +50,7 @@ void LiveKitSignaling::handle_message(TimePoint now, std::string_view message,
   if (state_ == State::kAwaitingSyncState) resume_membership();
   deferred_size_ += message.size();
   if (deferred_requests_.size() == kMaxDeferredRequestCount ||
-      deferred_size_ > 2 * http::kMaxWebSocketMessageBytes) {
+      deferred_size_ > 2 * kMaxMessageBytes) {
     throw SignalingError("invalid_message",
                          "too many requests precede the end of the reconnection");
   }

@@ -29,6 +29,11 @@ std::string choose_mime_type(const lk::AddTrackRequest& request) {
 
 }  // namespace
 
+void apply_redundancy_option(const lk::TrackInfo& track, webrtc::MediaSection& section) {
+  if (!track.disable_red()) return;
+  for (webrtc::PayloadFormat& format : section.formats) format.red_payload_type.reset();
+}
+
 std::string format_mime_type(TrackKind kind, std::string_view codec) {
   return fmt::format("{}/{}", kind == TrackKind::kAudio ? "audio" : "video", codec);
 }
@@ -71,6 +76,7 @@ const LiveKitPublications::Track& LiveKitPublications::add_track(
   info.set_simulcast(request.layers_size() > 1);
   info.set_source(request.source());
   info.set_encryption(request.encryption());
+  info.set_disable_red(request.disable_red() || request.encryption() != lk::Encryption::NONE);
   info.set_mime_type(choose_mime_type(request));
   *info.mutable_layers() = request.layers();
   lk::SimulcastCodecInfo& codec = *info.add_codecs();
@@ -156,6 +162,7 @@ void LiveKitPublications::complete_offer(TimePoint now, OfferRequest& request) {
   for (const Track& track : tracks_) {
     if (track.mid.empty()) continue;
     webrtc::MediaSection& section = *find_section(track);
+    apply_redundancy_option(track.info, section);
     // The answer names only the first format.
     std::stable_partition(
         section.formats.begin(), section.formats.end(), [&](const webrtc::PayloadFormat& format) {

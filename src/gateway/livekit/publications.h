@@ -47,6 +47,9 @@ class LiveKitPublications {
   std::list<Track> tracks_;
 };
 
+// Removes RED from `section` if `track` forbids it. A browser would encrypt a RED packet as one
+// frame.
+void apply_redundancy_option(const lk::TrackInfo& track, webrtc::MediaSection& section);
 // Returns a name such as "video/vp8".
 std::string format_mime_type(TrackKind kind, std::string_view codec);
 

@@ -89,9 +89,10 @@ void LiveKitSubscriptions::complete_offer(OfferRequest& request) {
   for (const auto& [sid, track] : tracks_) {
     if (is_subscribed(sid)) unassigned_tracks[sid] = &track;
   }
-  const auto assign_section = [&](const webrtc::MediaSection& section, const Track& track) {
+  const auto assign_section = [&](webrtc::MediaSection& section, const Track& track) {
     if ((section.media == "video") != (track.info.type() == lk::VIDEO)) return false;
     const std::string& sid = assigned_sids_[section.mid] = track.info.sid();
+    apply_redundancy_option(track.info, section);
     request.subscriptions[track.source] = section.mid;
     request.options.media_stream_ids[track.source] = {
         livekit::format_participant_sid(track.source.member_id) + "|" + sid, sid};
@@ -99,8 +100,8 @@ void LiveKitSubscriptions::complete_offer(OfferRequest& request) {
     return true;
   };
   SectionCounts counts{};
-  std::vector<const webrtc::MediaSection*> free_sections;
-  for (const webrtc::MediaSection& section : request.offer.sections) {
+  std::vector<webrtc::MediaSection*> free_sections;
+  for (webrtc::MediaSection& section : request.offer.sections) {
     if (!is_receiving(section)) continue;
     ++counts.at(section.media == "video");
     const auto previous = previous_sids.find(section.mid);
@@ -113,7 +114,7 @@ void LiveKitSubscriptions::complete_offer(OfferRequest& request) {
   }
   // A track that returns in the same answer would precede its own removal.
   for (const auto& [mid, sid] : previous_sids) unassigned_tracks.erase(sid);
-  for (const webrtc::MediaSection* section : free_sections) {
+  for (webrtc::MediaSection* section : free_sections) {
     for (const auto& [sid, track] : unassigned_tracks) {
       if (assign_section(*section, *track)) break;
     }
