@@ -18,6 +18,7 @@
 #include "gateway/sdk_service.h"
 #include "gateway/signaling_dispatcher.h"
 #include "gateway/telemetry_api.h"
+#include "gateway/whip/whip_api.h"
 #include "io/clock.h"
 #include "io/clock_id.h"
 #include "io/cpu_affinity.h"
@@ -63,6 +64,7 @@ class GatewayNode {
                                        });
     add_livekit_routes(
         public_server_, dispatcher_, [this] { return get_config(); }, is_draining_);
+    add_whip_routes(public_server_, dispatcher_);
     sdk_service_.add_routes(public_server_);
     add_leave_route(
         public_server_, [this] { return get_config(); },

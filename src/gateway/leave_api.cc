@@ -1,17 +1,11 @@
 #include "gateway/leave_api.h"
 
+#include "gateway/detached_websocket.h"
 #include "gateway/json_requests.h"
 #include "gateway/resumption_record.h"
 
 namespace listcast::gateway {
 namespace {
-
-class DetachedWebSocket final : public http::WebSocket {
-  void send_text(std::string /*message*/) override {}
-  void send_binary(std::string /*message*/) override {}
-  size_t get_queued_size() const override { return 0; }
-  void close() override {}
-};
 
 void check_leave(const GatewayConfig& config, const std::string& message) {
   try {

@@ -80,7 +80,7 @@ std::string serialize_response(const RequestHeader& header, const HttpResponse& 
       "X-Content-Type-Options: nosniff\r\n"
       "Content-Security-Policy: default-src 'self'; img-src 'self' data:; frame-ancestors "
       "'none'{}\r\n"
-      "{}{}{}\r\n{}",
+      "{}{}{}{}\r\n{}",
       response.status,
       std::string_view(beast::http::obsolete_reason(beast::http::int_to_status(response.status))),
       response.content_type, response.body.size(), header.is_keep_alive ? "keep-alive" : "close",
@@ -89,6 +89,7 @@ std::string serialize_response(const RequestHeader& header, const HttpResponse& 
           : "",
       response.allows_cross_origin_fetch ? "Cross-Origin-Resource-Policy: cross-origin\r\n" : "",
       response.allows_any_origin ? "Access-Control-Allow-Origin: *\r\n" : "",
+      response.location.empty() ? "" : "Location: " + response.location + "\r\n",
       challenge.empty() ? "" : "WWW-Authenticate: " + challenge + "\r\n",
       header.method == "HEAD" ? std::string_view() : response.body);
 }

@@ -72,6 +72,8 @@ struct HttpResponse {
   std::string challenge;
   // Whether the pages of every origin may read it.
   bool allows_any_origin = false;
+  // The Location field, if it is not empty.
+  std::string location;
 };
 
 // Serializes `value`, replacing invalid UTF-8 instead of throwing.

@@ -1,5 +1,6 @@
 #include "http/server.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include <atomic>
@@ -13,6 +14,7 @@
 #include <boost/asio/thread_pool.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/asio/write.hpp>
+#include <mutex>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -202,18 +204,51 @@ class Server::Implementation {
   }
 
   awaitable<HttpResponse> dispatch_request(RouteEntry& entry, const HttpRequest& request) {
-    const RequestHandler& handler = std::get<RequestHandler>(entry.handler);
-    if (entry.execution == Execution::kEventLoop) co_return handler(request);
+    const auto* handler = std::get_if<RequestHandler>(&entry.handler);
+    if (handler != nullptr && entry.execution == Execution::kEventLoop)
+      co_return (*handler)(request);
     if (entry.pending_request_count >= options_.max_pending_request_count) {
       throw HttpError(503, fmt::format("{} requests for {} are already pending",
                                        entry.pending_request_count, entry.route.pattern));
     }
     ++entry.pending_request_count;
+    const absl::Cleanup end_request = [&entry] { --entry.pending_request_count; };
     const auto deadline = std::chrono::steady_clock::now() + options_.request_timeout;
-    HttpResponse response =
-        co_await asio::co_spawn(*pool_, call_handler(handler, request, deadline), use_awaitable);
-    --entry.pending_request_count;
-    co_return response;
+    if (handler == nullptr)
+      co_return co_await await_response(std::get<DeferredHandler>(entry.handler), request,
+                                        deadline);
+    co_return co_await asio::co_spawn(*pool_, call_handler(*handler, request, deadline),
+                                      use_awaitable);
+  }
+
+  awaitable<HttpResponse> await_response(const DeferredHandler& handler, const HttpRequest& request,
+                                         std::chrono::steady_clock::time_point deadline) {
+    struct Exchange {
+      std::mutex mutex;
+      // Null once the request has a response.
+      std::shared_ptr<asio::steady_timer> timer;
+      HttpResponse response;
+    };
+    const auto timer = std::make_shared<asio::steady_timer>(context_, deadline);
+    const auto exchange = std::make_shared<Exchange>();
+    exchange->timer = timer;
+    const Responder respond = [exchange](HttpResponse response) {
+      const std::lock_guard lock(exchange->mutex);
+      if (!exchange->timer) return false;
+      exchange->response = std::move(response);
+      const auto executor = exchange->timer->get_executor();
+      asio::post(executor, [waiting = std::move(exchange->timer)] { waiting->cancel(); });
+      return true;
+    };
+    try {
+      handler(request, respond);
+    } catch (const std::exception& error) {
+      respond(make_error_response(error));
+    }
+    ErrorCode ignored_error;
+    co_await timer->async_wait(asio::redirect_error(use_awaitable, ignored_error));
+    respond(make_error_response(HttpError(504, "the request has had no result in time")));
+    co_return std::move(exchange->response);
   }
 
   awaitable<HttpResponse> call_handler(const RequestHandler& handler, const HttpRequest& request,
@@ -269,6 +304,10 @@ Server::~Server() {
 
 void Server::add_route(Route route, RequestHandler handler, Execution execution) {
   implementation_->router.add_entry({std::move(route), std::move(handler), execution});
+}
+
+void Server::add_deferred_route(Route route, DeferredHandler handler) {
+  implementation_->router.add_entry({std::move(route), std::move(handler)});
 }
 
 void Server::add_websocket_route(Route route, WebSocketHandler handler) {

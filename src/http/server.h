@@ -48,6 +48,11 @@ struct Route {
 
 // An HttpError that it throws becomes that status; any other exception becomes 500.
 using RequestHandler = std::function<HttpResponse(const HttpRequest&)>;
+// Thread-safe, and may outlive the server. Returns false if the request already has a response.
+using Responder = std::function<bool(HttpResponse)>;
+// Runs on the event loop, and may throw like a RequestHandler. Without a response within the
+// request timeout, the status is 504.
+using DeferredHandler = std::function<void(const HttpRequest&, const Responder&)>;
 
 enum class Execution : uint8_t {
   kThreadPool,  // The handler may block, and runs concurrently with others.
@@ -63,6 +68,7 @@ class Server {
 
   // Add all routes before start().
   void add_route(Route route, RequestHandler handler, Execution execution = Execution::kThreadPool);
+  void add_deferred_route(Route route, DeferredHandler handler);
   void add_websocket_route(Route route, WebSocketHandler handler);
 
   // Starts the threads, once. They inherit the caller's signal mask.

@@ -97,7 +97,7 @@ class NodeClient(LiveKitClient):
 
     def __init__(self, packages: Path) -> None:
         # The SDK must reach the test's servers directly.
-        environment = {key: value for key, value in os.environ.items() if "proxy" not in key.lower()}
+        environment = {key: text for key, text in os.environ.items() if "proxy" not in key.lower()}
         self.process = start_process(
             ["node", packages / "node_client.js"],
             stdin=subprocess.PIPE,
@@ -174,7 +174,7 @@ class LiveKitMeeting(Meeting):
         nodes = self.cluster.read_nodes("gateway")
         host, port = self.cluster.allocate_hosts(1)[0], self.cluster.first_port
         text = (SOURCE_DIRECTORY / "deploy" / "haproxy-livekit.cfg").read_text()
-        text = re.sub(r"(?m)^ +server .*\n", "", re.sub(r"bind \S+\n", f"bind {host}:{port}\n", text))
+        text = re.sub(r"(?m)^ +(server|bind) .*\n", "", text) + f"    bind {host}:{port}\n"
         for index, name in enumerate(gateways):
             admin_port = nodes[name]["admin_address"].rpartition(":")[2]
             role = "backup" if index > 0 else ""

@@ -26,7 +26,8 @@ OWN_SCRIPT = f"""const {{ Room }} = await import("./client/index.js");
     const ownRoom = window.testRoom = new Room({{ adaptiveStream: false }});
     await ownRoom.connect(...values); {CAPTURE_SCRIPT.replace("room.", "ownRoom.")}
     participant.publishTrack(audio, {{ source: "microphone" }});
-    participant.publishTrack(video, {{ source: "camera", simulcast: false, maxBitrate: 300_000 }});"""
+    participant.publishTrack(video,
+        {{ source: "camera", simulcast: false, maxBitrate: 300_000 }});"""
 LIVEKIT_SCRIPT = f"""await room.connect(...values); {CAPTURE_SCRIPT}
     await participant.publishTrack(audio, {{ source: "microphone" }});
     await participant.publishTrack(video,
@@ -83,7 +84,8 @@ def test_first_audio(namespace, make_cluster, tmp_path, livekit_packages):
             for _ in range(RUN_COUNT):
                 flag = "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*, EXCLUDE 10.0.0.*"
                 browser = far.start_browser_client(extra_flags=(flag,))
-                for name, client in (("livekit-client", browser), ("rtc-node", far.start_node_client())):
+                clients = {"livekit-client": browser, "rtc-node": far.start_node_client()}
+                for name, client in clients.items():
                     client.run_script("")
                     start_time = time.time()
                     client.connect_room(far.get_url(), far.create_livekit_token("ann"))

@@ -48,7 +48,8 @@ def test_everyone_receives_everyone(call):
 
 
 SEND_OWN_DATA_SCRIPT = """
-    const send = (text) => room.localParticipant.sendData(new TextEncoder().encode(text), values[1]);
+    const send = (text) =>
+        room.localParticipant.sendData(new TextEncoder().encode(text), values[1]);
     return Promise.all(values[0].map(send));"""
 RECORD_OWN_DATA_SCRIPT = """
     if (!window.received) room.on("dataReceived", ({ identity, topic, payload }) =>
@@ -105,7 +106,8 @@ def test_streams_and_rpc_work_between_sdks(call):
         });"""
     )
     request = {"destinationIdentity": "ned", "method": "add", "payload": "hi"}
-    assert call.ann.run_script("return room.localParticipant.performRpc(values[0])", request) == "hi!"
+    reply = call.ann.run_script("return room.localParticipant.performRpc(values[0])", request)
+    assert reply == "hi!"
     text = random.Random(1).randbytes(50_000).hex()
     call.ann.run_script("await room.localParticipant.sendText(values[0], { topic: 'file' })", text)
     assert call.ned.wait_for_script("return globalThis.streamedText") == text
@@ -121,8 +123,8 @@ def test_chat_of_the_react_components_reaches_our_page_and_back(call):
     receipt = call.pat.run_script("return room.localParticipant.sendText('from pat')")
     assert receipt == {"undelivered": []}
     call.ned.run_script("await room.localParticipant.sendText('from ned', { topic: 'lk.chat' })")
+    script = "return document.querySelector('.lk-chat-messages').textContent.includes(values[0])"
     for text in ("from pat", "from ned"):
-        script = "return document.querySelector('.lk-chat-messages').textContent.includes(values[0])"
         call.rex.wait_for_script(script, text)
 
 
@@ -236,7 +238,8 @@ def test_encrypted_screen_and_camera_follow_their_elements(call):
     call.rex.publish_texts(["encrypted"], topic="e2ee")
     wait_until(lambda: call.ann.list_texts("rex", "e2ee") == ["encrypted"])
     call.ann.wait_for_media("rex", "audio")
-    show_track = """const track = room.remoteParticipants.get("rex").getTrackPublication(values[0])?.track;
+    show_track = """
+        const track = room.remoteParticipants.get("rex").getTrackPublication(values[0])?.track;
         if (!track) return false;
         const element = track.attachedElements[0] ?? track.attach();
         element.style = `position: fixed; top: 0; width: ${values[1] * 16 / 9}px`;

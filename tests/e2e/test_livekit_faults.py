@@ -21,7 +21,7 @@ SEND_COUNTER_SCRIPT = """
 
 @pytest.fixture
 def call(make_cluster, tmp_path, livekit_packages):
-    """livekit-client (ann) and rtc-node (ned) behind a load balancer, and rtc-node (wes) elsewhere."""
+    """livekit-client (ann) and rtc-node (ned) behind a load balancer, and wes elsewhere."""
     cluster = make_cluster(site_count=2, gateways_per_site=1)
     cluster.start_all()
     with LiveKitMeeting(cluster, tmp_path.name, livekit_packages) as meeting:
@@ -82,7 +82,7 @@ def test_clients_continue_at_another_gateway(call, signal_number, has_directory,
     call.cluster.processes[GATEWAYS[0]].send_signal(signal.SIGCONT)
     assert max(measure_gaps(call, start_time).values()) <= limit
 
-    counts = {name: client.run_script("return stopCounter()") for name, client in call.clients.items()}
+    counts = {name: call.clients[name].run_script("return stopCounter()") for name in call.clients}
     for sender, receiver in list_flows(call):
         client = call.clients[receiver]
         wait_until(lambda: str(counts[sender] - 1) in client.list_texts(sender, "counter"))

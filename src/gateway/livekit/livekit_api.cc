@@ -1,5 +1,6 @@
 #include "gateway/livekit/livekit_api.h"
 
+#include "admin/admin_server.h"
 #include "auth/token.h"
 #include "gateway/livekit/livekit_signaling.h"
 #include "gateway/resumption_record.h"
@@ -19,9 +20,8 @@ struct ConnectRequest {
 
 // Throws HttpError. SDKs show the message only with status 401 or 403, and do not try again then.
 ConnectRequest read_connect_request(const GatewayConfig& config, const http::HttpRequest& request) {
-  constexpr std::string_view kScheme = "Bearer ";
-  const std::string_view authorization = request.get_header_field("authorization");
-  if (!authorization.starts_with(kScheme) && !request.query.contains("access_token"))
+  const std::string bearer_token(admin::get_bearer_token(request));
+  if (bearer_token.empty() && !request.query.contains("access_token"))
     throw http::HttpError(401, "the request has no access_token");
   if (request.path_parameters.at(0).empty() || !request.query.contains("join_request")) {
     throw http::HttpError(403,
@@ -31,8 +31,7 @@ ConnectRequest read_connect_request(const GatewayConfig& config, const http::Htt
   ConnectRequest result;
   try {
     result.token = livekit::parse_access_token(
-        authorization.starts_with(kScheme) ? std::string(authorization.substr(kScheme.size()))
-                                           : request.query.at("access_token"));
+        bearer_token.empty() ? request.query.at("access_token") : bearer_token);
     result.join = livekit::parse_join_request(request.query.at("join_request"));
     // livekit-client leaves this to the server.
     if (request.get_header_field("user-agent").find("Firefox/") != std::string_view::npos)
