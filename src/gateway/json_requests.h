@@ -1,4 +1,4 @@
-// The messages from a browser in Listcast's own protocol (docs/gateway.md).
+// The messages from a browser in Listcast's own protocol (docs/signaling.md).
 #pragma once
 
 #include "gateway/signaling_requests.h"

@@ -12,7 +12,7 @@ std::string format_event(const Event& event);
 // the message is invalid.
 std::optional<std::string> find_call_name(const GatewayConfig& config, std::string_view message);
 
-// Listcast's own protocol (docs/gateway.md).
+// Listcast's own protocol (docs/signaling.md).
 class JsonSignaling final : public SignalingSession {
  public:
   using SignalingSession::SignalingSession;

@@ -1,4 +1,4 @@
-// The messages of the signaling protocol (docs/gateway.md).
+// The messages of the signaling protocol (docs/signaling.md).
 
 export type TrackKind = "audio" | "video";
 /** `lost`: nothing arrives from the participant. `unknown`: it is not measured yet. */
