@@ -3,7 +3,7 @@ option(LISTCAST_LIBFUZZER "Build listcast-fuzz, which needs clang" OFF)
 # An object library, so that the linker keeps the registrations and prefers the null cipher.
 file(GLOB target_sources CONFIGURE_DEPENDS *_target.cc *_targets.cc)
 add_library(fuzz_targets OBJECT ${target_sources} null_aead.cc)
-target_link_libraries(fuzz_targets PUBLIC listcast_bridge listcast_gateway listcast_http listcast_record listcast_sim listcast_telemetry)
+target_link_libraries(fuzz_targets PUBLIC listcast_bridge listcast_fleet listcast_gateway listcast_http listcast_record listcast_sim listcast_telemetry)
 target_compile_definitions(fuzz_targets PRIVATE
   EVERY_KEY_PATH="${PROJECT_SOURCE_DIR}/tests/unit/lab_scenario/every_key.json")
 

@@ -9,6 +9,7 @@
 #include "cluster/generate.h"
 #include "cluster/hosts_file.h"
 #include "cluster/keys_file.h"
+#include "fleet/config_codec.h"
 #include "lab/history/event_codec.h"
 #include "lab/scenario/scenario.h"
 #include "telemetry/published_verdict.h"
@@ -60,6 +61,25 @@ void parse_keys_file(ByteView input) {
 
 void parse_hosts_file(ByteView input) {
   parse_or_refuse<cluster::ConfigError>([&] { return generate_cluster(as_text(input)); });
+}
+
+const cluster::GeneratedCluster& get_signing_cluster() {
+  static const cluster::GeneratedCluster generated = generate_cluster(kHostsFile);
+  return generated;
+}
+
+void open_signed_cluster_file(ByteView input) {
+  const cluster::GeneratedCluster& signer = get_signing_cluster();
+  // A node that registers has no current file.
+  for (const cluster::ClusterConfig* current : {&signer.config, {}}) {
+    const auto config = parse_or_refuse<cluster::ConfigError>(
+        [&] { return fleet::open_signed_config(as_text(input), current, signer.keys); });
+    check_property(!config || *config == signer.config, "no cluster file is forged");
+  }
+}
+
+void decompress_cluster_file(ByteView input) {
+  parse_or_refuse<cluster::ConfigError>([&] { return fleet::decompress_config(as_text(input)); });
 }
 
 const cluster::TokenKey kTokenKey{"1", "0123456789abcdef0123456789abcdef"};
@@ -115,6 +135,13 @@ bool register_text_target(const std::string& name, void (*run_input)(ByteView),
     register_text_target(
         "keys_file", parse_keys_file,
         [] { return cluster::format_cluster_keys(generate_cluster(kHostsFile).keys); }),
+    register_text_target("signed_cluster_file", open_signed_cluster_file,
+                         [] {
+                           return fleet::sign_config(get_signing_cluster().config,
+                                                     get_signing_cluster().keys);
+                         }),
+    register_text_target("compressed_cluster_file", decompress_cluster_file,
+                         [] { return fleet::compress_config(get_signing_cluster().config); }),
     register_text_target(
         "token", parse_token,
         [] {
