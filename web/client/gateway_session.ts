@@ -86,6 +86,8 @@ export class GatewaySession {
   // Opened because the active connection was suspect, at whichever gateway answered first.
   private provisionalStandby?: GatewayConnection;
   private activeName = "";
+  // Alternates after each useless standby, since a balancer's hash can map all names to one gateway.
+  private omitsNames = false;
   // A new connection to this gateway replaces the active one as soon as it has media.
   private targetUrl?: string;
   // The latest join whose connection has failed before the gateway's final answer.
@@ -383,7 +385,8 @@ export class GatewaySession {
   ): GatewayConnection | ListcastError {
     try {
       const turnServers = this.needsTurn ? this.turnServers : [];
-      return new GatewayConnection(candidates, request, this.connectionHost, turnServers);
+      const { omitsNames, connectionHost } = this;
+      return new GatewayConnection({ ...candidates, omitsNames }, request, connectionHost, turnServers);
     } catch (error) {
       const [url = ""] = candidates.urls;
       this.gateways.demoteGateway(url);
@@ -458,6 +461,7 @@ export class GatewaySession {
         ? connection.url !== active.url
         : !this.isUrgent() && this.gateways.isAvoidableMachine(active.url, machine);
     if (!isUseless) return;
+    this.omitsNames = !this.omitsNames;
     this.closeStandby();
     this.targetUrl = undefined;
     ++this.failureCount;

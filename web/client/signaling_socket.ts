@@ -24,8 +24,9 @@ export function formatRequestUrl(url: string, path: string): string {
 }
 
 /** Throws a DOMException if the page may not connect to `url`. */
-export function openSignalingSocket(url: string): WebSocket {
-  const socket = new WebSocket(formatRequestUrl(url.replace(/^http/, "ws"), "/v1/signal"));
+export function openSignalingSocket(url: string, omitsName = false): WebSocket {
+  const target = omitsName ? url.replace(/#.*/, "") : url;
+  const socket = new WebSocket(formatRequestUrl(target.replace(/^http/, "ws"), "/v1/signal"));
   const countRefusal = (): unknown =>
     refusalTimes.set(url, [...listRefusalTimes(url), performance.now()]);
   socket.addEventListener("error", countRefusal);

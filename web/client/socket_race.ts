@@ -11,6 +11,8 @@ export interface Candidates {
   urls: string[];
   /** For this long, each gateway is ahead of the next. */
   staggerMs: number;
+  /** Lets a load balancer choose the gateway. */
+  omitsNames?: boolean;
 }
 
 export interface SocketRaceHost {
@@ -86,7 +88,7 @@ export class SocketRace {
   }
 
   private openSocket(attempt: Attempt): void {
-    const socket = (attempt.socket = openSignalingSocket(attempt.url));
+    const socket = (attempt.socket = openSignalingSocket(attempt.url, this.candidates.omitsNames));
     socket.onclose = () => this.failAttempt(attempt, "the WebSocket closed");
     socket.onopen = () => {
       const slowerAttempts = this.attempts.slice(0, this.attempts.indexOf(attempt));

@@ -79,6 +79,14 @@ test("behind a round-robin balancer, the room survives its machine's silence", a
   deepEqual([service.room.gateway, service.room.state], ["a3", "connected"]);
 });
 
+test("the room gets a standby if the balancer maps every name to its gateway", async () => {
+  const service = Object.assign(createMachineService("http://balancer"), { hasAffinity: true });
+  service.balanceRequest = (name) => (name ? "a0" : "a3");
+  await service.connectRoom();
+  await service.clock.runFor(2000);
+  deepEqual([service.room.gateway, listStandbyNames(service)], ["a0", ["a0", "a3"]]);
+});
+
 test("the room is in another site 1 s after its own has fallen silent", async () => {
   const service = new FakeService(4, 1);
   await service.connectRoom();
