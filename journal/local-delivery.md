@@ -43,4 +43,5 @@ The alternative was to pack the hot fields of the existing classes, for an estim
 - The relay had policed each browser's rate. `UplinkLimiter` now does so at the gateway.
 - Traces had only relays' probes. The gateway now lists its browsers' streams. A fault on a gateway's relay link is not exercised by a call that stays on that gateway.
 - In a backlog, `RankScheduler`'s tree node per packet and its allocations took over 20% of a profile, so a stall prolonged itself. It now has one node per rank. That change's own gain was not measured.
+- Prefetching the oldest packet of a sender's history left `Payload::allocate` and `expire_entries` at 3% of a `gateway-per-member` profile, and was removed.
 - The same workload looked unchanged in one comparison, because `--relay-program` replaces only the relay.

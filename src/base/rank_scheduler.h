@@ -57,8 +57,8 @@ class RankScheduler {
     }
     if (is_empty()) service_time_ = now;
     size_ += size;
-    const auto entry = entries_.emplace(entries_.end(), now, rank, size, std::move(item));
-    const auto [position, is_new] = ranks_.try_emplace(rank, entry, entry);
+    const auto entry = entries_.insert(entries_.end(), {now, rank, size, std::move(item)});
+    const auto [position, is_new] = ranks_.try_emplace(rank, RankQueue{entry, entry});
     if (!is_new) std::exchange(position->second.last, entry)->next = entry;
     if (size_ > capacity_) lower_cutoff(now, ranks_.rbegin()->first, shed);
   }

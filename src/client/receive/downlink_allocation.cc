@@ -171,13 +171,14 @@ Demand allocate_downlink(TimePoint now, TimePoint receive_time, const PeerTable&
   std::vector<Peer*> senders = list_peers_after(peers, member);
   if (!link_capacity || (user_capacity && user_capacity < link_capacity))
     return allocate(senders, user_capacity);
-  const auto local = std::ranges::stable_partition(
-      senders, [](const Peer* peer) { return peer->local_member == nullptr; });
-  const Demand remote_demand = allocate({senders.begin(), local.begin()}, link_capacity);
-  if (local.empty()) return remote_demand;
+  const auto first_local =
+      std::stable_partition(senders.begin(), senders.end(),
+                            [](const Peer* peer) { return peer->local_member == nullptr; });
+  const Demand remote_demand = allocate({senders.begin(), first_local}, link_capacity);
+  if (first_local == senders.end()) return remote_demand;
   if (user_capacity)
     *user_capacity -= std::min(*link_capacity, remote_demand.bits_per_second / kFillRatio);
-  Demand demand = allocate(local, user_capacity);
+  Demand demand = allocate({first_local, senders.end()}, user_capacity);
   demand.bits_per_second += remote_demand.bits_per_second;
   demand.is_restricted |= remote_demand.is_restricted;
   demand.has_paused_video |= remote_demand.has_paused_video;

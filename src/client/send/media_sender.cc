@@ -144,8 +144,8 @@ std::vector<LocalStream> MediaSender::list_local_streams(TimePoint now) const {
   for (uint8_t id = 0; id < tracks_.size(); ++id) {
     const Track& track = tracks_[id];
     if (track.last_send_time <= now - telemetry::kWindowSeconds * 1s) continue;
-    LocalStream& stream = streams.emplace_back(
-        id, is_video_track(id) ? TrackKind::kVideo : TrackKind::kAudio, track.last_send_time);
+    LocalStream& stream = streams.emplace_back(LocalStream{
+        id, is_video_track(id) ? TrackKind::kVideo : TrackKind::kAudio, track.last_send_time});
     for_each_slot(track.listed, [&](size_t slot) {
       const Peer& peer = peers_.get_peer(slot);
       stream.receivers.push_back(to_integer(peer.member.id));

@@ -138,7 +138,8 @@ class LocalDeliveryTest : public CallFixture {
   // Each browser has audio and two layers of video.
   void start_browsers(const std::vector<size_t>& host_indexes) {
     for (const size_t host_index : host_indexes) {
-      Browser& browser = browsers_.emplace_back("browser " + std::to_string(browsers_.size()));
+      Browser& browser =
+          browsers_.emplace_back(Browser{"browser " + std::to_string(browsers_.size())});
       ClientCore& core = create_core(browser, host_index);
       core.publish_track(now(), {TrackKind::kAudio, "opus"});
       for (const uint8_t layer : {0, 1})
