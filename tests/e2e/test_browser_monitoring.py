@@ -160,8 +160,8 @@ def test_trace_of_two_browsers_on_one_gateway_has_no_relay(
 def test_relay_names_no_home_link_for_a_gateways_link(
     namespace: NetworkNamespace, make_cluster: Callable[..., Cluster]
 ) -> None:
-    cluster = make_cluster(site_count=1, relays_per_site=1, replica_count=1, gateways_per_site=1)
-    with run_call(cluster, "site-0"):
+    cluster = make_cluster(site_count=2, relays_per_site=1, replica_count=1, gateways_per_site=1)
+    with run_call(cluster, "site-1", FORBID_OTHER_GATEWAYS_SCRIPT):
         drop_datagrams(namespace, "d", cluster.read_nodes()[ANN_RELAY]["client_address"])
         links = wait_until(
             lambda: list_blamed_links(cluster.fetch_json(ANN_RELAY, "/v1/verdicts")["verdicts"]))

@@ -3,6 +3,8 @@
 import signal
 from pathlib import Path
 
+import listcast
+
 from harness.local_cluster import wait_until
 from meeting_page import Meeting, MeetingPage, start_firefox
 
@@ -131,12 +133,10 @@ def test_page_warns_while_no_relay_works(meeting: Meeting) -> None:
     url = cluster.get_gateway_url("site-0-gateway-0")
     ann.open_url(f"{url}/#token={meeting.create_token('ann', '--no-share-address')}")
     ann.click_button("#join")
-    # Browsers of one gateway need no relay.
-    ann.run_script(
-        "await new room.constructor().connect(values[0], values[1])",
-        cluster.get_gateway_url("site-1-gateway-0"),
-        meeting.create_token("bob", "--no-share-address"),
-    )
+    # Another browser could move to the same gateway, and would then need no relay.
+    context = meeting.enter_context(listcast.Context(cluster.cluster_file))
+    bob = listcast.Client(context, meeting.create_token("bob", "--no-share-address"))
+    bob.join().wait()
     ann.wait_for_text("#people-list", "bobConnection: excellent")
     relays = list(cluster.read_nodes("relay"))
     for name in relays:
