@@ -21,7 +21,7 @@ groups:
         annotations:
           summary: The {{ $labels.kind }}s of site {{ $labels.site }} use {{ $value | humanizePercentage }} of their cores
       - alert: ListcastSiteCannotLoseMachine
-        expr: max by (site, kind) (listcast_monitor_site_utilization_after_machine_loss_ratio) > 0.85
+        expr: max by (site, kind) (listcast_monitor_site_utilization_after_machine_loss_ratio < Inf) > 0.85
         for: 5m
         labels: {severity: warning}
         annotations:

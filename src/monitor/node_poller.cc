@@ -99,11 +99,11 @@ void NodePoller::write_metrics(const Fleet& fleet, admin::MetricsWriter& writer)
                        "The used share of the cores of a site's relays or gateways.", *ratio,
                        labels);
     }
-    if (const std::optional<double> ratio = capacity.get_utilization_after_machine_loss()) {
-      writer.add_gauge("listcast_monitor_site_utilization_after_machine_loss_ratio",
-                       "The same without the site's largest machine, if it has several.", *ratio,
-                       labels);
-    }
+    writer.add_gauge("listcast_monitor_site_utilization_after_machine_loss_ratio",
+                     "The used share without the site's largest machine, or +Inf if none remains.",
+                     capacity.get_utilization_after_machine_loss().value_or(
+                         std::numeric_limits<double>::infinity()),
+                     labels);
   }
   const ShardHealth health = assess_directory(fleet);
   for (const cluster::DirectoryNode& node : config_.directories) {

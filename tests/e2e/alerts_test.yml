@@ -13,6 +13,7 @@ tests:
       - {series: 'listcast_monitor_site_utilization_ratio{site="good", kind="gateway"}', values: 0.6x58 0.9 0.9}
       - {series: 'listcast_monitor_site_utilization_after_machine_loss_ratio{site="bad", kind="relay"}', values: 0.9x60}
       - {series: 'listcast_monitor_site_utilization_after_machine_loss_ratio{site="good", kind="relay"}', values: 0.8x60}
+      - {series: 'listcast_monitor_site_utilization_after_machine_loss_ratio{site="small", kind="relay"}', values: Inf+0x60}
       - {series: 'listcast_relay_verdicts{relay="bad", kind="loss", hop="relay"}', values: 1x60}
       - {series: 'listcast_relay_verdicts{relay="good", kind="loss", hop="relay"}', values: 0x60}
       - {series: 'listcast_relay_verdicts{relay="good", kind="loss", hop="uplink"}', values: 9x60}

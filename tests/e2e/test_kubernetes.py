@@ -34,7 +34,8 @@ class Pod:
     def start_container(self, name):
         """`name` is the node's. The container's program is process 1."""
         kustomization = yaml.safe_load((MANIFEST_DIRECTORY / "kustomization.yaml").read_text())
-        variables = dict(text.split("=") for text in kustomization["configMapGenerator"][0]["literals"])
+        literals = kustomization["configMapGenerator"][0]["literals"]
+        variables = dict(text.split("=") for text in literals)
         variables.update(LISTCAST_SITE="site-0",
                          LISTCAST_REGISTER=self.cluster.get_url("site-1-directory-0", ""))
         variables.update({entry["name"]: self.host for entry in self.container.get("env", [])})
@@ -52,11 +53,12 @@ class Pod:
     def stop_container(self, name):
         """Returns the exit code."""
         pid = self.cluster.processes[name].pid
-        subprocess.run(["kill", Path(f"/proc/{pid}/task/{pid}/children").read_text().strip()], check=True)
+        child_pid = Path(f"/proc/{pid}/task/{pid}/children").read_text().strip()
+        subprocess.run(["kill", child_pid], check=True)
         return self.cluster.wait_for_exit(name)
 
     def fetch_text(self, path, port_name="admin"):
-        [port] = [port["containerPort"] for port in self.container["ports"] if port["name"] == port_name]
+        port = {port["name"]: port["containerPort"] for port in self.container["ports"]}[port_name]
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         try:
             return opener.open(f"http://{self.host}:{port}{path}", timeout=5).read().decode()
