@@ -86,7 +86,7 @@ void Endpoint::transfer_sessions(TimePoint now, const std::bitset<256>& slots, E
     }
     if (std::erase(initiated_sessions_, &session) > 0)
       target.initiated_sessions_.push_back(&session);
-    session.copy_payloads(now);
+    session.copy_payloads();
     session.endpoint_ = &target;
     session.update_timer(now);
   }

@@ -256,7 +256,7 @@ class Endpoint {
 
   // prefetch.cc
   void prefetch_senders(std::span<const ReceivedBatch> batches);
-  void prefetch_due_sessions(TimePoint now) const;
+  void prefetch_due_sessions(TimePoint now);
 
   const EndpointOptions options_;
   EndpointHandler& handler_;

@@ -21,20 +21,28 @@ PacketLog::ReaderSet PacketLog::add_reader(Session& session) {
   return reader;
 }
 
-void PacketLog::remove_reader(TimePoint now, ReaderSet reader) {
+void PacketLog::remove_reader(TimePoint /*now*/, ReaderSet reader) {
   if (reader == 0) return;
   Session& session = *std::exchange(get_state(reader).session, nullptr);
-  session.take_log_records(now);
+  session.take_log_records();
   session.log_reader_ = {};
 }
 
 bool PacketLog::try_schedule_session(TimePoint now, ReaderSet reader, TimePoint deadline) {
   ReaderState& state = get_state(reader);
   if (!state.session->try_schedule_log_flush(now, deadline)) return false;
-  if (!has_unsent_records(reader)) state.unsent_index = get_end_index();
+  if (!has_unsent_records(reader)) {
+    state.unsent_index = get_end_index();
+    mtu_readers_ &= ~reader;
+  }
   pending_readers_ |= reader;
   state.deadline = deadline;
   return true;
+}
+
+void PacketLog::request_mtu_search(TimePoint now, ReaderSet readers) {
+  mtu_readers_ |= readers;
+  for (; readers != 0; readers &= readers - 1) get_state(readers).session->request_mtu_search(now);
 }
 
 void PacketLog::remove_unneeded_entries() {

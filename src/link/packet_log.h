@@ -6,6 +6,7 @@
 #include <bit>
 
 #include "base/payload.h"
+#include "link/path_mtu.h"
 #include "link/ring_buffer.h"
 #include "link/types.h"
 
@@ -69,6 +70,8 @@ class PacketLog {
     entry.readers = readers;
     entry.type = type;
     entry.is_priority = is_priority;
+    if ((readers & ~mtu_readers_) != 0 && PathMtu::gains_from_search(is_priority, entry.size))
+      request_mtu_search(now, readers & ~mtu_readers_);
   }
 
   size_t get_entry_count() const { return entries_.size(); }
@@ -90,6 +93,7 @@ class PacketLog {
   ReaderState& get_state(ReaderSet reader) { return readers_[std::countr_zero(reader)]; }
   uint32_t get_end_index() const { return begin_index_ + entries_.size(); }
   bool try_schedule_session(TimePoint now, ReaderSet reader, TimePoint deadline);
+  void request_mtu_search(TimePoint now, ReaderSet readers);
   void remove_unneeded_entries();
 
   RingBuffer<Entry> entries_;
@@ -97,6 +101,8 @@ class PacketLog {
   // The readers with unsent records, and those with unacknowledged ones.
   ReaderSet pending_readers_ = 0;
   ReaderSet retaining_readers_ = 0;
+  // The pending readers whose unsent records have caused request_mtu_search.
+  ReaderSet mtu_readers_ = 0;
   // The readers of one round share the prefetch of the records below this index.
   uint32_t prefetched_index_ = 0;
   TimePoint prefetch_time_;
@@ -129,11 +135,23 @@ class LogReader {
       if ((entry.readers & reader_) != 0) visit(entry);
     }
   }
-  // Visits those that have the given priority.
+  // Visits those that have the given priority. A branch per entry would be unpredictable.
   void visit_entries(PacketLog::Range range, bool is_priority, const auto& visit) const {
-    visit_appended_entries(range, [&](const PacketLog::Entry& entry) {
-      if (entry.is_priority == is_priority) visit(entry);
-    });
+    const PacketLog& log = *log_;
+    for (uint32_t begin = range.begin; begin != range.end;) {
+      const uint32_t count = std::min(range.end - begin, 64U);
+      const uint32_t offset = begin - log.begin_index_;
+      uint64_t selection = 0;
+      for (uint32_t index = 0; index < count; ++index) {
+        const PacketLog::Entry& entry = log.entries_[offset + index];
+        selection |= static_cast<uint64_t>(((entry.readers & reader_) != 0) &
+                                           (entry.is_priority == is_priority))
+                     << index;
+      }
+      for (; selection != 0; selection &= selection - 1)
+        visit(log.entries_[offset + std::countr_zero(selection)]);
+      begin += count;
+    }
   }
   // Visits all of them, in the order in which they are sent.
   void visit_entries(PacketLog::Range range, const auto& visit) const {

@@ -74,7 +74,8 @@ void Packetizer::add_log_records(const LogReader& reader, RepairBuffer& repair_b
                  .empty_free_size = static_cast<uint16_t>(max_datagram_size_ - kDatagramOverhead)};
   reader.visit_entries(batch.range, [&](const PacketLog::Entry& entry) {
     add_record_frames({entry.type, state_->next_record_id++ % (1 << kCounterBits)},
-                      Reliability::kRetransmit, entry.record.get_bytes(), 0, entry.size,
+                      Reliability::kRetransmit,
+                      ByteView(entry.record.get_bytes().data(), entry.size), 0, entry.size,
                       [](const RecordPart&) {});
     batch.record_byte_count += entry.size;
   });

@@ -12,6 +12,11 @@ class PathMtu {
   static constexpr size_t kBaseMtu = 1280;
   static constexpr size_t kMaxMtu = 1500;
 
+  // Audio gains nothing from larger datagrams.
+  static bool gains_from_search(bool is_priority, size_t record_size) {
+    return !is_priority || record_size > kBaseMtu;
+  }
+
   size_t get_mtu() const { return mtu_; }
   TimePoint get_deadline() const { return probe_time_; }
 

@@ -54,23 +54,23 @@ void Endpoint::prefetch_senders(std::span<const ReceivedBatch> batches) {
   }
 }
 
-void Endpoint::prefetch_due_sessions(TimePoint now) const {
-  timers_.visit_due_items(
-      now, [](const Session& session) { prefetch_members_before(session, session.acceptance_); });
-  timers_.visit_due_items(now, [now](const Session& session) {
-    if (!session.epoch_) return;
-    if (session.liveness_.is_feedback_due(now, session.statistics_.smoothed_rtt,
-                                          /*has_records=*/true)) {
-      prefetch_object(*session.epoch_);
+void Endpoint::prefetch_due_sessions(TimePoint now) {
+  const std::span<const Session* const> sessions = timers_.list_due_items(now);
+  for (const Session* session : sessions) prefetch_members_before(*session, session->acceptance_);
+  for (const Session* session : sessions) {
+    if (!session->epoch_) continue;
+    if (session->liveness_.is_feedback_due(now, session->statistics_.smoothed_rtt,
+                                           /*has_records=*/true)) {
+      prefetch_object(*session->epoch_);
     } else {
-      prefetch_members_before(*session.epoch_, session.epoch_->arrivals);
+      prefetch_members_before(*session->epoch_, session->epoch_->arrivals);
     }
-    session.queue_.prefetch_entries();
-    if (session.log_deadline_ != kNever) session.log_reader_.prefetch_log();
-  });
-  timers_.visit_due_items(now, [](const Session& session) {
-    if (session.log_deadline_ != kNever) session.log_reader_.prefetch_unsent_entries();
-  });
+    session->queue_.prefetch_entries();
+    if (session->log_deadline_ != kNever) session->log_reader_.prefetch_log();
+  }
+  for (const Session* session : sessions) {
+    if (session->log_deadline_ != kNever) session->log_reader_.prefetch_unsent_entries();
+  }
 }
 
 }  // namespace listcast::link

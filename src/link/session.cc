@@ -102,7 +102,7 @@ void Session::report_health_change(TimePoint now) {
   const HealthState state = get_health_state();
   const HealthState previous_state = std::exchange(reported_health_, state);
   if (state == previous_state) return;
-  queue_log_records(now);
+  queue_log_records();
   if (state == HealthState::kDown || previous_state == HealthState::kDown) {
     endpoint_->handler_.handle_responsiveness_change(now, *this);
   }

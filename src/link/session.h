@@ -288,9 +288,9 @@ class Session {
   void send_mtu_probes(TimePoint now);
   Packetizer& begin_batch(TimePoint now, const SocketAddress& destination);
   void finish_batch(TimePoint now, Packetizer& packetizer, bool has_successor);
-  void copy_payloads(TimePoint now);
+  void copy_payloads();
   void note_media(TimePoint now);
-  void note_media_size(TimePoint now, bool is_priority, size_t size);
+  void request_mtu_search(TimePoint now);
 
   // session_log.cc
   bool accepts_largest_record() const;
@@ -298,18 +298,18 @@ class Session {
   bool can_send_log_records() const;
   bool try_schedule_log_flush(TimePoint now, TimePoint deadline);
   // Returns whether this flush can write the unsent records straight from the log.
-  bool prepare_log_records(TimePoint now);
+  bool can_flush_log(TimePoint now) const;
   // Moves the unsent records from the log to the queue.
-  void queue_log_records(TimePoint now);
+  void queue_log_records();
   // Also turns the unacknowledged ones into fragments, so that the session needs no log entry.
-  void take_log_records(TimePoint now);
+  void take_log_records();
 
   // prefetch.cc
   void prefetch_for_flush(TimePoint now) const;
 
   // send_record uses only the members before epoch_.
   Endpoint* endpoint_;
-  uint32_t timer_index_ = kNotScheduled;
+  uint32_t timer_id_ = kNotScheduled;
   State state_;
   bool is_initiator_;
   bool is_shared_ = false;

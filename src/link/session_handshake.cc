@@ -81,7 +81,7 @@ void Session::begin_epoch(const HandshakeResult& result) {
   const DataHeader header{encode_first_byte(endpoint_->options_.channel, DatagramType::kData), 0,
                           result.peer_session_id};
   const EndpointOptions& options = endpoint_->options_;
-  take_log_records(endpoint_->arrival_time_);
+  take_log_records();
   is_shared_ = permits_sharing_ && result.peer_parameters.is_shared;
   const bool reports_results = options.reports_packet_results && !is_shared_;
   // One gap per datagram of a full queue.

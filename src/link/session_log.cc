@@ -22,25 +22,20 @@ bool Session::try_schedule_log_flush(TimePoint now, TimePoint deadline) {
   return true;
 }
 
-bool Session::prepare_log_records(TimePoint now) {
+bool Session::can_flush_log(TimePoint now) const {
   if (!can_send_log_records()) return false;
-  size_t record_count = 0;
+  const TimePoint min_time = now - queue_.get_max_delay();
+  bool has_records = false;
   bool has_expired = false;
-  bool has_bulk = false;
-  size_t max_size = 0;
-  const TimePoint min_bulk_time = now - queue_.get_max_delay();
   log_reader_.visit_appended_entries(
       log_reader_.get_unsent_range(), [&](const PacketLog::Entry& entry) {
-        ++record_count;
-        has_expired |= now >= entry.expiry_time || entry.time <= min_bulk_time;
-        has_bulk |= !entry.is_priority;
-        max_size = std::max<size_t>(max_size, entry.size);
+        has_records = true;
+        has_expired |= now >= entry.expiry_time || entry.time <= min_time;
       });
-  note_media_size(now, !has_bulk, max_size);
-  return record_count > 0 && !has_expired;
+  return has_records && !has_expired;
 }
 
-void Session::queue_log_records(TimePoint now) {
+void Session::queue_log_records() {
   const TimePoint deadline = std::exchange(log_deadline_, kNever);
   if (deadline == kNever) return;
   log_reader_.visit_appended_entries(log_reader_.get_unsent_range(),
@@ -50,13 +45,12 @@ void Session::queue_log_records(TimePoint now) {
                                                            .deadline = deadline,
                                                            .reliability = Reliability::kRetransmit,
                                                            .expiry_time = entry.expiry_time});
-                                       note_media_size(now, entry.is_priority, entry.size);
                                      });
   log_reader_.skip_unsent_range();
 }
 
-void Session::take_log_records(TimePoint now) {
-  queue_log_records(now);
+void Session::take_log_records() {
+  queue_log_records();
   if (epoch_) epoch_->repair_buffer.expand_batches();
 }
 

@@ -9,7 +9,7 @@ namespace listcast::link {
 
 bool Session::send_record(TimePoint now, uint8_t type, ByteView header, const Payload& payload,
                           const SendOptions& options) {
-  queue_log_records(now);
+  queue_log_records();
   const size_t size = header.size() + payload.get_bytes().size();
   // The last eighth of the queue is reserved for priority records.
   size_t max_queue_size = endpoint_->options_.max_queue_size;
@@ -38,7 +38,7 @@ bool Session::send_record(TimePoint now, uint8_t type, ByteView header, const Pa
                      options);
   if (options.is_media) {
     note_media(now);
-    note_media_size(now, options.is_priority, size);
+    if (PathMtu::gains_from_search(options.is_priority, size)) request_mtu_search(now);
   } else if (options.probes_peer && !is_active(now)) {
     begin_probe(now, /*is_urgent=*/false);
   }
@@ -51,13 +51,10 @@ void Session::note_media(TimePoint now) {
   if (liveness_.mark_active(now)) send_feedback(now);
 }
 
-// Audio gains nothing from larger datagrams. After a failure, searches on dead standbys would fill
-// a slow uplink.
-void Session::note_media_size(TimePoint now, bool is_priority, size_t size) {
-  if (discovers_mtu_ && (!is_priority || size > PathMtu::kBaseMtu) &&
-      now - kMaxFeedbackInterval <= get_last_receive_time()) {
+// After a failure, searches on dead standbys would fill a slow uplink.
+void Session::request_mtu_search(TimePoint now) {
+  if (discovers_mtu_ && now - kMaxFeedbackInterval <= get_last_receive_time())
     path_mtu_.handle_media(now);
-  }
 }
 
 bool Session::send_record(TimePoint now, uint8_t type, ByteView record) {
@@ -66,7 +63,7 @@ bool Session::send_record(TimePoint now, uint8_t type, ByteView record) {
 
 void Session::expire_bulk_records(TimePoint now) {
   if (!is_established()) return;
-  take_log_records(now);
+  take_log_records();
   const auto expire_fragment = [&](Fragment& fragment) {
     if (fragment.is_priority || fragment.reliability == Reliability::kLatestValue) return;
     fragment.expiry_time = std::min(fragment.expiry_time, now);
@@ -77,7 +74,7 @@ void Session::expire_bulk_records(TimePoint now) {
 }
 
 void Session::set_pacing_rate(TimePoint now, double bits_per_second, Duration burst_duration) {
-  queue_log_records(now);
+  queue_log_records();
   if (!pacer_) pacer_ = std::make_unique<Pacer>();
   pacer_->set_rate(now, bits_per_second, burst_duration);
   if (is_established()) schedule_flush(now);
@@ -152,7 +149,7 @@ TimePoint Session::get_flush_time() const {
 void Session::flush(TimePoint now, std::vector<Fragment>& expired) {
   Pacer& pacer = get_pacer();
   is_window_closed_ = !is_window_open(now);
-  if (log_deadline_ != kNever && !prepare_log_records(now)) queue_log_records(now);
+  if (log_deadline_ != kNever && !can_flush_log(now)) queue_log_records();
   const bool is_due = now >= get_flush_time();
   const double allowance = pacer.get_allowance(now);
   const bool is_shared = &pacer == &endpoint_->pacer_ && pacer.is_limiting();
@@ -203,7 +200,7 @@ void Session::flush(TimePoint now, std::vector<Fragment>& expired) {
 }
 
 void Session::flush_queue(TimePoint now, double allowance) {
-  take_log_records(now);
+  take_log_records();
   std::vector<Fragment> expired;
   Packetizer& packetizer = begin_batch(now, peer_address_);
   queue_.write_fragments(now, allowance, packetizer, epoch_->repair_buffer, expired);
@@ -323,7 +320,7 @@ void Session::report_expired(TimePoint now, std::span<const Fragment> expired) {
 std::vector<PendingRecord> Session::select_replay_records(TimePoint now) {
   std::vector<PendingRecord> records;
   if (!epoch_) return records;
-  take_log_records(now);
+  take_log_records();
   absl::flat_hash_set<const uint8_t*> visited;
   const auto add_record = [&](const Fragment& fragment) {
     if (fragment.record && fragment.reliability == Reliability::kRetransmit &&
@@ -350,8 +347,8 @@ std::vector<PendingRecord> Session::select_replay_records(TimePoint now) {
   return records;
 }
 
-void Session::copy_payloads(TimePoint now) {
-  take_log_records(now);
+void Session::copy_payloads() {
+  take_log_records();
   // The fragments of one record are adjacent, and keep sharing it.
   Payload original;
   Payload copy;

@@ -1,13 +1,19 @@
 // The Xcast forwarding decision: a receiver list becomes disjoint sublists, one per next hop.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include "relay/route_table.h"
 #include "wire/records.h"
 
 namespace listcast::relay {
 
 struct Branch {
-  RelayId next_hop = kNoRelay;
+  // Leaves the entries of the list uninitialized.
+  explicit Branch(RelayId relay) : next_hop(relay) {}
+  Branch(RelayId relay, const wire::ReceiverList& list) : next_hop(relay), receivers(list) {}
+
+  RelayId next_hop;
   wire::ReceiverList receivers;
   // The link is suspect, and a receiver also gets the packet over another one.
   bool is_duplicate = false;
@@ -86,7 +92,7 @@ class ListSplit {
   }
 
   const wire::ReceiverList& get_local() const { return local_; }
-  std::span<const Branch> get_branches() const { return {branches_.data(), branch_count_}; }
+  std::span<const Branch> get_branches() const { return branches_; }
   const wire::ReceiverList& get_undeliverable() const { return undeliverable_; }
 
  private:
@@ -101,18 +107,16 @@ class ListSplit {
   }
 
   Branch& get_branch(RelayId next_hop) {
-    for (size_t index = 0; index < branch_count_; ++index) {
-      if (branches_[index].next_hop == next_hop) return branches_[index];
+    for (Branch& branch : branches_) {
+      if (branch.next_hop == next_hop) return branch;
     }
-    branches_[branch_count_].next_hop = next_hop;
-    return branches_[branch_count_++];
+    return branches_.emplace_back(next_hop);
   }
 
   wire::ReceiverList local_;
   wire::ReceiverList undeliverable_;
   // An entry takes at most two next hops.
-  std::array<Branch, 2 * wire::kMaxReceiverCount> branches_;
-  size_t branch_count_ = 0;
+  absl::InlinedVector<Branch, 2 * wire::kMaxReceiverCount> branches_;
 };
 
 }  // namespace listcast::relay

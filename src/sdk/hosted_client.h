@@ -93,7 +93,7 @@ class HostedClient : public std::enable_shared_from_this<HostedClient> {
   std::optional<std::string> failure_message_;
   bool is_released_ = false;
   // Guarded by the driver's lock.
-  uint32_t timer_index_ = link::kNotScheduled;
+  uint32_t timer_id_ = link::kNotScheduled;
   SystemRandom random_;
   ClientNetwork network_;
   bool has_new_view_ = false;
