@@ -5,11 +5,10 @@
 namespace listcast::crypto {
 namespace {
 
-AeadBackend::Nonce encode_nonce(uint64_t nonce) {
-  AeadBackend::Nonce bytes{};
+void encode_nonce(uint64_t nonce, AeadBackend::Nonce& bytes) {
   const uint64_t big_endian = __builtin_bswap64(nonce);
+  std::memset(bytes.data(), 0, 4);
   std::memcpy(&bytes[4], &big_endian, sizeof(big_endian));
-  return bytes;
 }
 
 }  // namespace
@@ -32,7 +31,9 @@ void Aead::prefetch_key() const {
 }
 
 void Aead::seal(uint64_t nonce, ByteView associated_data, MutableBytes message) const {
-  backend_->seal(encode_nonce(nonce), associated_data, message);
+  AeadBackend::Nonce bytes;
+  encode_nonce(nonce, bytes);
+  backend_->seal(bytes, associated_data, message);
 }
 
 // The cipher's wide load of a nonce that was just stored would wait for all earlier stores, which
@@ -42,7 +43,7 @@ void Aead::seal_batch(uint64_t first_nonce, ByteView batch, size_t stride, size_
   std::array<AeadBackend::Nonce, 16> nonces;
   for (size_t offset = 0, index = 0; offset < batch.size(); offset += stride, ++index) {
     if (index % nonces.size() == 0) {
-      for (AeadBackend::Nonce& nonce : nonces) nonce = encode_nonce(first_nonce++);
+      for (AeadBackend::Nonce& nonce : nonces) encode_nonce(first_nonce++, nonce);
     }
     const ByteView message = batch.subspan(offset, std::min(stride, batch.size() - offset));
     const MutableBytes sealed = output.subspan(offset, message.size());
@@ -53,8 +54,9 @@ void Aead::seal_batch(uint64_t first_nonce, ByteView batch, size_t stride, size_
 }
 
 bool Aead::open(uint64_t nonce, ByteView associated_data, MutableBytes message) const {
-  return message.size() >= kTagSize &&
-         backend_->open(encode_nonce(nonce), associated_data, message);
+  AeadBackend::Nonce bytes;
+  encode_nonce(nonce, bytes);
+  return message.size() >= kTagSize && backend_->open(bytes, associated_data, message);
 }
 
 }  // namespace listcast::crypto
