@@ -17,12 +17,16 @@ void BatchSender::set_zero_copy(bool is_enabled) {
 }
 
 MutableBytes BatchSender::reserve_batch(io::UdpSocket& socket, Client& client, size_t size) {
-  if (&socket != socket_ || batch_count_ == kMaxBatchCount || used_size_ + size > buffer_.size())
-    send_batches();
+  if (&socket != socket_ || batch_count_ == kMaxBatchCount) send_batches();
   socket_ = &socket;
   client_ = &client;
-  if (buffer_.empty() && is_zero_copy()) buffer_ = ring_->find_free_segment();
-  if (buffer_.empty()) buffer_ = copied_buffer_;
+  if (used_size_ + size > buffer_.size()) {
+    if (buffer_.data() == copied_buffer_.data()) send_batches();
+    MutableBytes segment = is_zero_copy() ? ring_->reserve_segment() : MutableBytes();
+    if (segment.empty()) send_batches();
+    buffer_ = segment.empty() ? copied_buffer_ : segment;
+    used_size_ = 0;
+  }
   return buffer_.subspan(used_size_, size);
 }
 
@@ -46,10 +50,10 @@ void BatchSender::send_batches() {
   const int descriptor = socket_->get_descriptor();
   ZeroCopyRing::MessageSet sent;
   if (buffer.data() != copied_buffer_.data()) {
-    sent = ring_->send_messages(descriptor, messages, buffer);
+    sent = ring_->send_messages(descriptor, messages);
   } else {
-    sent =
-        (uint64_t{1} << std::max(sendmmsg(descriptor, messages.data(), messages.size(), 0), 0)) - 1;
+    const int count = sendmmsg(descriptor, messages.data(), messages.size(), 0);
+    sent = ~(~sent << std::max(count, 0));
   }
   if (sent.count() < messages.size()) socket_->discard_icmp_errors();
   for (size_t index = 0; index < messages.size(); ++index) {

@@ -54,8 +54,8 @@ class BatchSender {
   std::unique_ptr<ZeroCopyRing> ring_;
   std::array<Batch, kMaxBatchCount> batches_;
   std::array<mmsghdr, kMaxBatchCount> messages_;
-  // The kernel copies it soon after it is written, so it is kept small.
-  alignas(64) std::array<uint8_t, 65536> copied_buffer_;
+  // Without a ring, or without a free segment.
+  alignas(64) std::array<uint8_t, ZeroCopyRing::kSegmentSize> copied_buffer_;
 };
 
 }  // namespace listcast::node

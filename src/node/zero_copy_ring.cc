@@ -60,37 +60,42 @@ ZeroCopyRing::ZeroCopyRing()
 ZeroCopyRing::~ZeroCopyRing() = default;
 
 // The lowest segments are the most likely to be in the cache.
-MutableBytes ZeroCopyRing::find_free_segment() {
-  auto segment = std::ranges::find(pending_counts_, 0U);
-  if (segment == pending_counts_.end()) {
+MutableBytes ZeroCopyRing::reserve_segment() {
+  if (reserved_segments_.none()) {
     io_uring_get_events(ring_.get());
     read_completions();
-    segment = std::ranges::find(pending_counts_, 0U);
-    if (segment == pending_counts_.end()) return {};
   }
-  return {memory_.get() + (segment - pending_counts_.begin()) * kSegmentSize, kSegmentSize};
+  for (size_t index = 0; index < kSegmentCount; ++index) {
+    if (pending_counts_[index] > 0 || reserved_segments_[index]) continue;
+    reserved_segments_.set(index);
+    return {memory_.get() + index * kSegmentSize, kSegmentSize};
+  }
+  return {};
+}
+
+size_t ZeroCopyRing::get_segment_index(const mmsghdr& message) const {
+  return (static_cast<uint8_t*>(message.msg_hdr.msg_iov->iov_base) - memory_.get()) / kSegmentSize;
 }
 
 ZeroCopyRing::MessageSet ZeroCopyRing::send_messages(int descriptor,
-                                                     std::span<const mmsghdr> messages,
-                                                     ByteView segment) {
-  const size_t segment_index = (segment.data() - memory_.get()) / kSegmentSize;
+                                                     std::span<const mmsghdr> messages) {
+  reserved_segments_.reset();
   for (size_t index = 0; index < messages.size(); ++index) {
     const msghdr& message = messages[index].msg_hdr;
     io_uring_sqe& entry = *io_uring_get_sqe(ring_.get());
     prepare_send(entry, descriptor, message, message.msg_iov->iov_len >= kMinZeroCopySize);
+    const size_t segment_index = get_segment_index(messages[index]);
     entry.user_data = segment_index * kMaxMessageCount + index;
+    ++pending_counts_[segment_index];
   }
-  pending_counts_[segment_index] += messages.size();
   // With MSG_DONTWAIT each result is ready when the call returns.
   io_uring_submit_and_get_events(ring_.get());
-  const MessageSet sent = read_completions();
-  // Without memory for its requests the kernel leaves entries in the queue.
-  const unsigned unsubmitted_count = io_uring_sq_ready(ring_.get());
-  ring_->sq.sqe_head = ring_->sq.sqe_tail -= unsubmitted_count;
-  *ring_->sq.ktail = ring_->sq.sqe_tail;
-  pending_counts_[segment_index] -= unsubmitted_count;
-  return sent;
+  // Without memory for its requests, the kernel leaves the last entries in the queue.
+  for (const mmsghdr& message : messages.last(io_uring_sq_ready(ring_.get()))) {
+    --pending_counts_[get_segment_index(message)];
+    *ring_->sq.ktail = ring_->sq.sqe_head = --ring_->sq.sqe_tail;
+  }
+  return read_completions();
 }
 
 ZeroCopyRing::MessageSet ZeroCopyRing::read_completions() {
