@@ -68,7 +68,7 @@ class Participant {
   // What the kernel would hold for a paused process.
   std::vector<Datagram> socket_buffer_;
   absl::InlinedVector<Datagram*, 2> received_datagrams_;
-  uint32_t timer_index_ = link::kNotScheduled;
+  uint32_t timer_id_ = link::kNotScheduled;
 };
 
 }  // namespace listcast::lab
