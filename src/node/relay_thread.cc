@@ -22,6 +22,10 @@ constexpr Duration kDropCountInterval = 20ms;
 constexpr double kIdleWakeupsPerSecond = 50;
 constexpr double kIdleWakeupBurstSize = 200;
 constexpr double kMaxSaturatedSleepRatio = 0.03;
+// A burst that a thread works off within the hold time makes it fall less far behind.
+constexpr Duration kMinLagGrowth = 8ms;
+// Bounds the demand that follows from one interval.
+constexpr int kMaxDemand = 16;
 
 io::PortSharing get_port_sharing(const relay::CoreGroup& group) {
   return group.get_core_count() == 0 ? io::PortSharing::kFirst : io::PortSharing::kAdditional;
@@ -166,8 +170,10 @@ bool RelayThread::exchange_datagrams() {
     if (!inputs[0].is_empty || !inputs[1].is_empty) continue;
     if (datagram_count == 0)
       core_->set_backlog(io::read_clock(), {.age = send_delay, .send_delay = send_delay});
+    unread_age_ = 0ns;
     return true;
   }
+  unread_age_ = std::max(inputs[0].age, inputs[1].age);
   return false;
 }
 
@@ -200,9 +206,14 @@ void RelayThread::count_kernel_drops(TimePoint now) {
   }
 }
 
+Duration RelayThread::get_lag(TimePoint now) const {
+  return unread_age_ + core_->get_video_delay(now);
+}
+
 bool RelayThread::is_report_due(TimePoint now, bool has_unread_datagrams) const {
-  const bool is_falling_behind = was_saturated_ && sleep_duration_ == 0ns &&
-                                 (has_unread_datagrams || core_->has_waiting_video());
+  const bool is_falling_behind = get_lag(now) >= report_lag_ + kMinLagGrowth ||
+                                 (was_saturated_ && sleep_duration_ == 0ns &&
+                                  (has_unread_datagrams || core_->has_waiting_video()));
   return now >= report_time_ + (is_falling_behind ? SlotBalancer::kSaturatedReportInterval
                                                   : SlotBalancer::kReportInterval);
 }
@@ -216,10 +227,18 @@ std::optional<relay::Load> RelayThread::report_load(TimePoint now,
   }
   const Duration cpu_time = io::read_thread_cpu_time();
   const double elapsed_seconds = to_seconds(now - report_time_);
+  const Duration lag = get_lag(now);
+  const double handled_seconds =
+      std::max(elapsed_seconds - to_seconds(lag - report_lag_), elapsed_seconds / kMaxDemand);
   const ThreadLoad load{
       .utilization = std::min(to_seconds(cpu_time - report_cpu_time_) / elapsed_seconds, 1.0),
       .is_saturated = to_seconds(sleep_duration_) < kMaxSaturatedSleepRatio * elapsed_seconds,
-      .is_behind = core_->is_overloaded(now)};
+      .is_behind = core_->is_overloaded(now),
+      .demand = lag >= report_lag_ + kMinLagGrowth
+                    ? to_seconds(cpu_time - report_cpu_time_) / handled_seconds
+                    : 0};
+  // The threads that take slots inherit this.
+  if (load.demand > 1) core_->start_holding();
   const bool has_live_tracks = core_->has_live_tracks(now);
   core_lock.unlock();
   const std::optional<double> relay_utilization =
@@ -229,6 +248,7 @@ std::optional<relay::Load> RelayThread::report_load(TimePoint now,
   was_saturated_ = load.is_saturated;
   report_cpu_time_ = cpu_time;
   report_time_ = now;
+  report_lag_ = get_lag(now);
   sleep_duration_ = 0ns;
   slot_work_ = {};
   return relay::Load{load.utilization, *relay_utilization, load.is_saturated,

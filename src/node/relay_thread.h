@@ -81,6 +81,8 @@ class RelayThread {
   void send_due_records(TimePoint now);
   void count_kernel_drops(TimePoint now);
   void note_blocked_sockets();
+  // How long ago the oldest input arrived that has not been forwarded, as of the last read.
+  Duration get_lag(TimePoint now) const;
   bool is_report_due(TimePoint now, bool has_unread_datagrams) const;
   // Releases `core_lock` meanwhile, because slots may move. Returns nothing if the pool is busy.
   std::optional<relay::Load> report_load(TimePoint now, std::unique_lock<std::mutex>& core_lock);
@@ -111,6 +113,8 @@ class RelayThread {
   TimePoint drop_count_time_;
   TimePoint report_time_;
   Duration report_cpu_time_{};  // At report_time_
+  Duration report_lag_{};       // At report_time_
+  Duration unread_age_{};       // Of the last batch, if more were waiting
   Duration sleep_duration_{};   // Since report_time_
   SlotWork slot_work_{};        // Since report_time_
   bool was_saturated_ = false;  // In the previous report

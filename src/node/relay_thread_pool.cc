@@ -146,8 +146,9 @@ std::optional<double> RelayThreadPool::report_load(TimePoint now, size_t thread_
     if (now >= processor_count_time_) count_processors(now);
   }
   balancer_.set_has_idle_cpu(has_idle_cpu_);
-  if (const auto move = balancer_.report_load(now, thread_index, load, work)) {
-    move_slots(*move);
+  for (const SlotMove& move : balancer_.report_load(now, thread_index, load, work)) {
+    // After a thread has failed to start, the later targets do not exist.
+    if (move.target <= thread_count_) move_slots(move);
   }
   if (now >= interface_sample_time_ +
                  (has_live_tracks ? kInterfaceSampleInterval : kIdleInterfaceSampleInterval) &&

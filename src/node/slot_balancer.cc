@@ -1,6 +1,7 @@
 #include "node/slot_balancer.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 namespace listcast::node {
@@ -10,6 +11,8 @@ namespace {
 // threads merge if their sum is below the second.
 constexpr double kSplitLoad = 0.75;
 constexpr double kMergeLoad = 0.6;
+// Up to this demand, one more thread suffices.
+constexpr double kJumpDemand = 1.5;
 // A smaller difference between two threads is noise.
 constexpr double kMinLoadDifference = 0.06;
 // A report this far below the smoothed load means that a backlog or a burst has ended.
@@ -20,16 +23,18 @@ constexpr double kIdleSlotLoad = 0.0005;
 
 }  // namespace
 
-std::optional<SlotMove> SlotBalancer::report_load(TimePoint now, size_t thread_index,
-                                                  const ThreadLoad& load, const SlotWork& work) {
+std::vector<SlotMove> SlotBalancer::report_load(TimePoint now, size_t thread_index,
+                                                const ThreadLoad& load, const SlotWork& work) {
   ThreadState& thread = threads_[thread_index];
   thread.report = load;
   const Duration elapsed = now - std::exchange(thread.report_time, now);
   sum_thread_loads();
   // The CPU time of a saturated thread is only a lower bound on its demand.
-  const double utilization = std::max(load.utilization, load.is_saturated ? thread.load : 0);
-  const bool is_step = load.is_saturated || utilization < thread.load - kLoadDrop;
-  const double gain = std::min(1.0, to_seconds(elapsed) / to_seconds(kSmoothingTime));
+  const bool is_jump = load.demand > kJumpDemand;
+  const double utilization =
+      is_jump ? load.demand : std::max(load.utilization, load.is_saturated ? thread.load : 0);
+  const bool is_step = is_jump || load.is_saturated || utilization < thread.load - kLoadDrop;
+  const double gain = is_jump ? 1 : std::min(1.0, to_seconds(elapsed) / to_seconds(kSmoothingTime));
 
   double total_work = 1;
   for (size_t slot = 0; slot < relay::kSlotCount; ++slot) {
@@ -47,7 +52,24 @@ std::optional<SlotMove> SlotBalancer::report_load(TimePoint now, size_t thread_i
     }
     thread.load = utilization;
   }
-  return plan_move(now, thread_index);
+  std::vector<SlotMove> moves = is_jump ? plan_split(thread_index) : std::vector<SlotMove>();
+  if (!moves.empty()) return moves;
+  if (const std::optional<SlotMove> move = plan_move(now, thread_index)) moves.push_back(*move);
+  return moves;
+}
+
+std::vector<SlotMove> SlotBalancer::plan_split(size_t source) const {
+  const std::vector<size_t> unused = list_unused_threads();
+  const auto needed_count = static_cast<size_t>(std::ceil(threads_[source].load / kSplitLoad));
+  std::vector<SlotMove> moves;
+  relay::SlotSet moved;
+  for (size_t count = std::min(needed_count, unused.size() + 1); count > 1; --count) {
+    const relay::SlotSet slots = select_slots(source, 1.0 / static_cast<double>(count), moved);
+    if (slots.none()) continue;
+    moved |= slots;
+    moves.push_back({source, unused[moves.size()], slots});
+  }
+  return moves;
 }
 
 std::optional<SlotMove> SlotBalancer::plan_move(TimePoint now, size_t source) const {
@@ -62,7 +84,7 @@ std::optional<SlotMove> SlotBalancer::plan_move(TimePoint now, size_t source) co
   const bool is_busy = is_saturated
                            ? thread.report.utilization > (has_idle_cpu_ ? kMergeLoad : kSplitLoad)
                            : thread.load > kSplitLoad;
-  const std::optional<size_t> unused = find_unused_thread();
+  const std::vector<size_t> unused = list_unused_threads();
   if (const std::optional<size_t> target = find_least_loaded_thread(source)) {
     const ThreadState& other = threads_[*target];
     const Duration settled_time = now - std::max(thread.move_time, other.move_time);
@@ -74,24 +96,28 @@ std::optional<SlotMove> SlotBalancer::plan_move(TimePoint now, size_t source) co
     }
     const double difference = thread.load - other.load;
     const bool is_due = is_saturated || settled_time >= kSmoothingTime;
-    if (is_busy && (!unused || pair_load / 2 < kSplitLoad - kMinLoadDifference) && is_due &&
+    if (is_busy && (unused.empty() || pair_load / 2 < kSplitLoad - kMinLoadDifference) && is_due &&
         difference > kMinLoadDifference) {
       if (const auto move = move_share(*target, difference / 2 / thread.load)) return move;
     }
   }
-  return is_busy && unused ? move_share(*unused, 0.5) : std::nullopt;
+  return is_busy && !unused.empty() ? move_share(unused[0], 0.5) : std::nullopt;
 }
 
 // Idle slots move in the same proportion, so that later calls spread too.
-relay::SlotSet SlotBalancer::select_slots(size_t source, double share) const {
+relay::SlotSet SlotBalancer::select_slots(size_t source, double share,
+                                          const relay::SlotSet& excluded) const {
   std::array<uint8_t, relay::kSlotCount> order{};
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, std::greater(), [&](uint8_t slot) { return slot_loads_[slot]; });
   relay::SlotSet slots;
-  double remaining_load = share * threads_[source].load;
+  double remaining_load = 0;
+  for (size_t slot = 0; slot < relay::kSlotCount; ++slot) {
+    if (owners_[slot] == source && !excluded[slot]) remaining_load += share * slot_loads_[slot];
+  }
   double remaining_idle_count = 0;
   for (const uint8_t slot : order) {
-    if (owners_[slot] != source || slot == relay::kControlSlot) continue;
+    if (owners_[slot] != source || slot == relay::kControlSlot || excluded[slot]) continue;
     const double load = slot_loads_[slot];
     if (load >= kIdleSlotLoad) {
       // Overshooting by less than the remainder still narrows the difference.
@@ -148,10 +174,14 @@ std::optional<size_t> SlotBalancer::find_least_loaded_thread(size_t excluded_ind
   return least;
 }
 
-std::optional<size_t> SlotBalancer::find_unused_thread() const {
-  const auto thread = std::ranges::find(threads_, 0U, &ThreadState::slot_count);
-  if (thread == threads_.end() || count_used_threads() >= thread_limit_) return std::nullopt;
-  return thread - threads_.begin();
+std::vector<size_t> SlotBalancer::list_unused_threads() const {
+  std::vector<size_t> indexes;
+  const size_t used_count = count_used_threads();
+  for (size_t index = 0; index < threads_.size() && used_count + indexes.size() < thread_limit_;
+       ++index) {
+    if (threads_[index].slot_count == 0) indexes.push_back(index);
+  }
+  return indexes;
 }
 
 }  // namespace listcast::node

@@ -19,6 +19,9 @@ struct ThreadLoad {
   bool is_saturated = false;
   // Its input waits for longer than a round, or it sheds video.
   bool is_behind = false;
+  // If its backlog has grown: its CPU time over the span of the arrivals that it has handled, which
+  // is the number of busy threads that would keep up. Otherwise 0.
+  double demand = 0;
 
   // Whether its demand may be much more than `utilization`.
   bool hides_demand() const { return is_saturated || is_behind; }
@@ -47,8 +50,8 @@ class SlotBalancer {
 
   // Takes the load of a thread and its work since its previous report. Returns the slots
   // that it should give away. Threads become targets for the first time in the order of index.
-  std::optional<SlotMove> report_load(TimePoint now, size_t thread_index, const ThreadLoad& load,
-                                      const SlotWork& work);
+  std::vector<SlotMove> report_load(TimePoint now, size_t thread_index, const ThreadLoad& load,
+                                    const SlotWork& work);
   void apply_move(TimePoint now, const SlotMove& move);
   // Threads beyond this number give all their slots away.
   void set_thread_limit(size_t thread_limit) { thread_limit_ = thread_limit; }
@@ -76,10 +79,14 @@ class SlotBalancer {
   void sum_thread_loads();
   // The least loaded thread with slots, other than `excluded_index`.
   std::optional<size_t> find_least_loaded_thread(size_t excluded_index) const;
-  std::optional<size_t> find_unused_thread() const;
+  // Those that may take slots.
+  std::vector<size_t> list_unused_threads() const;
+  // Shares the slots of `source` with as many unused threads as its demand needs.
+  std::vector<SlotMove> plan_split(size_t source) const;
   std::optional<SlotMove> plan_move(TimePoint now, size_t source) const;
-  // Selects slots of `source` that carry about `share` of its load.
-  relay::SlotSet select_slots(size_t source, double share) const;
+  // Selects slots of `source`, apart from `excluded`, that carry about `share` of their load.
+  relay::SlotSet select_slots(size_t source, double share,
+                              const relay::SlotSet& excluded = {}) const;
 
   std::vector<ThreadState> threads_;
   size_t thread_limit_;

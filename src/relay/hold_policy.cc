@@ -28,6 +28,11 @@ void HoldPolicy::set_utilization(double thread_utilization, double host_utilizat
   is_holding_ = utilization_ > (is_holding_ ? kStopUtilization : kStartUtilization);
 }
 
+void HoldPolicy::start_holding() {
+  utilization_ = std::max(utilization_, kBusyUtilization);
+  is_holding_ = true;
+}
+
 // Many light relays spend most of their host's time on wakeups. On a half busy host they read and
 // send once per tick, which grows to the whole budget as the host nears saturation.
 Duration HoldPolicy::get_host_tick() const {

@@ -14,6 +14,7 @@ class HoldPolicy {
  public:
   void set_max_hold_time(Duration max_hold_time) { max_hold_time_ = max_hold_time; }
   void set_utilization(double thread_utilization, double host_utilization = 0);
+  void start_holding();
   // Call it whenever the core sends what is due.
   void begin_round(TimePoint now);
 

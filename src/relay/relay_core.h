@@ -71,6 +71,10 @@ class RelayCore final : private MediaHandler {
   bool has_live_tracks(TimePoint now) const { return now - 1s < last_track_packet_time_; }
   // If so, the driver should read and call handle_timeout again without waiting for the tick.
   bool has_waiting_video() const;
+  // How long the oldest video has waited for the thread.
+  Duration get_video_delay(TimePoint now) const { return scheduler_.get_delay(now); }
+  // The load has jumped, so batching must not wait for the smoothed utilization.
+  void start_holding() { hold_policy_.start_holding(); }
   // Whether the thread is behind, or has just been.
   bool is_overloaded(TimePoint now) const;
   size_t get_attachment_count() const { return attachments_.get_count(); }

@@ -53,17 +53,16 @@ class SlotBalancerTest : public testing::Test {
       for (size_t thread = started_count; thread-- > 0;) {
         const double noise = 0.9 + 0.002 * static_cast<double>(random.draw_below(101));
         const double demand = get_demand(thread) * noise;
-        const auto move =
-            balancer.report_load(now, thread,
-                                 {std::min(cpu_share, demand), demand >= 0.97 * cpu_share,
-                                  is_shedding || demand > cpu_share},
-                                 work);
-        if (!move) continue;
-        EXPECT_FALSE(move->slots[relay::kControlSlot]);
-        EXPECT_LE(move->target, started_count);
-        started_count = std::max(started_count, move->target + 1);
-        balancer.apply_move(now, *move);
-        ++move_count;
+        const ThreadLoad load{std::min(cpu_share, demand), demand >= 0.97 * cpu_share,
+                              is_shedding || demand > cpu_share,
+                              reports_demand && demand > cpu_share ? demand : 0};
+        for (const SlotMove& move : balancer.report_load(now, thread, load, work)) {
+          EXPECT_FALSE(move.slots[relay::kControlSlot]);
+          EXPECT_LE(move.target, started_count);
+          started_count = std::max(started_count, move.target + 1);
+          balancer.apply_move(now, move);
+          ++move_count;
+        }
       }
     }
     return move_count;
@@ -75,6 +74,7 @@ class SlotBalancerTest : public testing::Test {
   // The fraction of a CPU that the host grants each thread.
   double cpu_share = 1;
   bool is_shedding = false;
+  bool reports_demand = false;
   size_t started_count = 1;
   SlotBalancer balancer{kThreadCount};
 };
@@ -108,6 +108,20 @@ TEST_F(SlotBalancerTest, SpreadsASuddenLoadOverAllThreads) {
   run_for(3s);
   EXPECT_LT(get_max_demand(), 0.92);
   EXPECT_LE(run_for(60s), 120);
+}
+
+TEST_F(SlotBalancerTest, GivesAJumpTheThreadsThatItNeedsInOneReport) {
+  reports_demand = true;
+  for (const double demand : {1.8, 3.0, 4.5, 6.0}) {
+    SCOPED_TRACE(demand);
+    set_random_calls(0.3);
+    run_for(30s);
+    ASSERT_EQ(count_threads(), 1);
+    set_random_calls(demand);
+    run_for(SlotBalancer::kReportInterval);
+    EXPECT_LT(get_max_demand(), 0.95);
+    EXPECT_LE(count_threads(), demand / 0.75 + 2);
+  }
 }
 
 TEST_F(SlotBalancerTest, UsesAThreadAsSoonAsItHasRoom) {
