@@ -27,6 +27,7 @@ endif()
 
 add_compile_options(-Werror)
 listcast_add_subdirectories(src/* web emulation lab)
+include(cmake/profile.cmake)
 if(BUILD_TESTING)
   enable_testing()
   listcast_add_subdirectories(tests/unit/* tests/* experiments/* examples bench bench/*)

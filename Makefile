@@ -1,7 +1,7 @@
 JOBS ?= $(shell nproc)
 BUILD_DIRECTORY := build/release
 
-.PHONY: bench-peer bench-webrtc build configure demo package sdk-arm64 test test-clone test-sdk-builds test-full-load test-scenarios sanitize fuzz lint model clean
+.PHONY: bench-peer bench-webrtc build configure demo optimized package sdk-arm64 test test-clone test-sdk-builds test-full-load test-scenarios sanitize fuzz lint model clean
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target listcast listcast-lab
@@ -14,6 +14,19 @@ demo: configure
 	tools/install-packages demo
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target listcast
 	/usr/bin/python3 -B -u tools/demo.py
+
+# Builds build/optimized/bin/listcast with a profile of a relay under load (cmake/profile.cmake). The
+# training run may miss the benchmark's limits, so only its profile is checked.
+optimized: configure
+	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target listcast-bench
+	cmake --preset optimized --log-level=WARNING -DLISTCAST_PROFILE=generate
+	cmake --build build/optimized -j $(JOBS) --target listcast
+	find build/optimized -name '*.gcda' -delete
+	-$(BUILD_DIRECTORY)/bin/listcast-bench trial --relay-program build/optimized/bin/listcast --calls 20 \
+	  --duration 5 --packet-interval-us 1000 --no-sender-gso --link-loss-percent 0.2
+	test -f build/optimized/src/relay/CMakeFiles/listcast_relay.dir/forwarding.cc.gcda
+	cmake --preset optimized --log-level=WARNING -DLISTCAST_PROFILE=use
+	cmake --build build/optimized -j $(JOBS) --target listcast
 
 package: configure
 	tools/install-packages package

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <csignal>
+
 #include "bench/peer/forwarder.h"
 #include "cluster/generate.h"
 #include "io/child_process.h"
@@ -13,6 +15,8 @@ class LocalCluster {
 
   // The cluster file lists `gateway_count` gateways, which start_node starts.
   LocalCluster(const TrialOptions& options, uint32_t gateway_count);
+  // Lets the relay exit normally, so that an instrumented one writes its profile.
+  ~LocalCluster() { relay_.stop_process(SIGINT, 5s); }
 
   // Returns once the node is ready.
   io::ChildProcess start_node(const std::string& kind, const std::string& name,

@@ -101,6 +101,15 @@ ssize_t sendmsg(int descriptor, const msghdr* message, int flags) {
   return -1;
 }
 
+int sendmmsg(int descriptor, mmsghdr* messages, unsigned count, int flags) {
+  for (unsigned index = 0; index < count; ++index) {
+    const ssize_t size = sendmsg(descriptor, &messages[index].msg_hdr, flags);
+    if (size < 0) return index > 0 ? static_cast<int>(index) : -1;
+    messages[index].msg_len = size;
+  }
+  return static_cast<int>(count);
+}
+
 // NOLINTNEXTLINE(readability-identifier-naming)
 int SSL_do_handshake(void* connection) {
   static auto* const original = find_original<int(void*)>("SSL_do_handshake");
