@@ -152,6 +152,8 @@ void RepairBuffer::enforce_limits(TimePoint now, size_t max_size, std::vector<Fr
       lost.push_back(std::move(fragment));
     }
   }
+  // The storage fits all that a silent peer was sent.
+  if (unacknowledged_.empty()) unacknowledged_ = {};
   update_oldest_send_time();
 }
 

@@ -6,6 +6,9 @@ namespace {
 // Per priority. More records would evict each other from the cache before they are sent, and would
 // make each flush of a long paced queue expensive.
 constexpr size_t kMaxPrefetchedRecordCount = 16;
+// A queue that a burst has made longer frees its storage when it is empty. Each of many sessions
+// would otherwise keep that of its longest burst.
+constexpr size_t kMaxRetainedEntryCount = 512;
 
 }  // namespace
 
@@ -57,6 +60,7 @@ void SendQueue::remove_repairs() {
 void SendQueue::write_fragments(TimePoint now, double allowance, Packetizer& packetizer,
                                 RepairBuffer& repair_buffer, std::vector<Fragment>& expired) {
   for (auto* queue : {&priority_, &bulk_repairs_, &bulk_}) {
+    const size_t initial_count = queue->size();
     while (!queue->empty()) {
       Fragment& fragment = (*queue)[0];
       const bool is_expired =
@@ -72,6 +76,7 @@ void SendQueue::write_fragments(TimePoint now, double allowance, Packetizer& pac
       }
       queue->remove_front();
     }
+    if (initial_count > kMaxRetainedEntryCount && queue->empty()) *queue = {};
   }
   priority_deadline_ = kNever;
   if (bulk_.empty() && bulk_repairs_.empty()) bulk_deadline_ = kNever;
