@@ -8,6 +8,7 @@
 #include <numeric>
 
 #include "admin/admin_server.h"
+#include "admin/periodic_task.h"
 #include "backend/twirp_forwarding.h"
 #include "cluster/key_roles.h"
 #include "cluster/reload.h"
@@ -35,7 +36,7 @@ namespace {
 constexpr Duration kMinDrainDuration = 2s;
 constexpr Duration kDrainPollInterval = 50ms;
 // Huge pages save a loaded gateway about 3% (journal/gateway-event-loop.md).
-constexpr Duration kCollapseInterval = 1s;
+constexpr Duration kCollapseInterval = 500ms;
 constexpr double kMinCollapseUtilization = 0.1;
 
 size_t choose_thread_count(const GatewayOptions& options) {
@@ -88,11 +89,12 @@ class GatewayNode {
   }
 
   void run() {
+    const admin::PeriodicTask sampler(telemetry::kSampleInterval, telemetry::kSampleInterval,
+                                      [this] { sample_telemetry(); });
     for (TimePoint now; !should_stop(now); now = io::read_clock()) {
-      if (now >= sample_time_) sample_telemetry();
+      loop_time_ = io::read_clock();
       if (now >= collapse_time_) collapse_memory(now);
-      loop_.run_once(
-          std::min(sample_time_, stop_time_ == kNever ? kNever : now + kDrainPollInterval));
+      loop_.run_once(stop_time_ == kNever ? collapse_time_ : now + kDrainPollInterval);
     }
     spdlog::info("gateway {} stops", get_node().name);
   }
@@ -138,11 +140,13 @@ class GatewayNode {
                 }};
   }
 
-  // Netlink requests wait while the kernel reconfigures any interface, so no media thread sends
-  // them.
+  // Netlink requests wait while the kernel reconfigures any interface, so a thread of its own runs
+  // this.
   void sample_telemetry() {
     const TimePoint now = io::read_clock();
-    sample_time_ = now + telemetry::kSampleInterval;
+    // The task catches up after a pause.
+    if (now < sample_time_ + telemetry::kSampleInterval / 2) return;
+    sample_time_ = now;
     GatewaySample total;
     std::vector<BrowserSample> browsers;
     std::vector<SocketAddress> addresses;
@@ -187,6 +191,7 @@ class GatewayNode {
   GatewayStatus get_status() const {
     GatewayStatus status = threads_.get_status();
     status.is_draining = is_draining_;
+    status.update_time = std::min(status.update_time, loop_time_.load());
     return status;
   }
 
@@ -270,6 +275,8 @@ class GatewayNode {
   std::pair<size_t, size_t> batch_sizes_;
   TimePoint sample_time_;
   TimePoint collapse_time_;
+  // When the main thread, which handles signals and drains, last ran.
+  std::atomic<TimePoint> loop_time_ = io::read_clock();
   SdkService sdk_service_;
   http::Server public_server_;
   admin::AdminServer admin_server_;

@@ -34,7 +34,7 @@ std::optional<std::string> find_problem(const GatewayStatus& status) {
   constexpr Duration kMaxStatusAge = 2s;
   if (status.is_draining) return "draining";
   if (const Duration age = io::read_clock() - status.update_time; age > kMaxStatusAge)
-    return fmt::format("stalled: a media thread has not run for {:.1f} s", to_seconds(age));
+    return fmt::format("stalled: a thread has not run for {:.1f} s", to_seconds(age));
   return status.overload ? std::optional("overloaded: " + *status.overload) : std::nullopt;
 }
 

@@ -27,7 +27,7 @@ struct GatewayStatus {
   // Why the gateway sheds video or delays audio.
   std::optional<std::string> overload;
   bool admits_joins = true;
-  // When the media thread made this copy.
+  // When the thread made this copy. Of a gateway, the oldest.
   TimePoint update_time;
 };
 
