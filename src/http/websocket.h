@@ -30,7 +30,7 @@ class WebSocket {
   // Closes the connection after the queued messages.
   virtual void close() = 0;
   // Sets the UTF-8 text of the close frame, of which the first 123 bytes are sent.
-  virtual void set_close_reason(std::string /*reason*/) {}
+  virtual void set_close_reason(const std::string& /*reason*/) {}
   // The peer has presented a credential, so a server never closes this connection to admit another.
   virtual void mark_authorized() {}
 };

@@ -59,7 +59,7 @@ class SendQueue final : public WebSocket {
 
   void close() override { leave_open_state(State::kClosing); }
 
-  void set_close_reason(std::string reason) override {
+  void set_close_reason(const std::string& reason) override {
     // A peer fails the connection on a truncated character.
     size_t size = std::min(reason.size(), websocket::reason_string::static_capacity);
     while (size > 0 && (reason[size] & 0xc0) == 0x80) --size;

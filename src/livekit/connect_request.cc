@@ -6,12 +6,20 @@
 #include <fmt/format.h>
 #include <google/protobuf/io/gzip_stream.h>
 #include <google/protobuf/io/zero_copy_stream_impl_lite.h>
+#include <google/protobuf/stubs/logging.h>
+
+#include <utility>
+
+#include "listcast/types.h"
 
 namespace listcast::livekit {
 namespace {
 
 // In no JWT and no record, and unreserved in URLs.
 constexpr char kSeparator = '~';
+// Measuring a parsed message takes longer than parsing a small one.
+constexpr size_t kMaxUncheckedBytes = 1024;
+constexpr size_t kMaxParsingOverhead = 128 * 1024;
 
 std::string decompress_request(const std::string& compressed) {
   google::protobuf::io::ArrayInputStream input(compressed.data(), compressed.size());
@@ -32,6 +40,14 @@ std::string decompress_request(const std::string& compressed) {
 
 }  // namespace
 
+bool parse_bounded_message(std::string_view bytes, google::protobuf::Message& message) {
+  // Invalid UTF-8 would otherwise be logged.
+  const google::protobuf::LogSilencer silencer;
+  return message.ParseFromArray(bytes.data(), bytes.size()) &&
+         (bytes.size() <= kMaxUncheckedBytes ||
+          message.SpaceUsedLong() <= 2 * bytes.size() + kMaxParsingOverhead);
+}
+
 std::string format_access_token(const AccessToken& token) {
   if (token.record.empty()) return token.jwt;
   return token.jwt + kSeparator + token.record + kSeparator +
@@ -44,7 +60,7 @@ AccessToken parse_access_token(const std::string& text) {
   if (parts.size() == 1) return token;
   std::string bytes;
   if (parts.size() != 3 || !absl::WebSafeBase64Unescape(parts[2], &bytes) ||
-      !token.state.ParseFromString(bytes)) {
+      !parse_bounded_message(bytes, token.state)) {
     throw std::invalid_argument("the refreshed access token is damaged");
   }
   token.record = parts[1];
@@ -61,10 +77,16 @@ proto::JoinRequest parse_join_request(std::string text) {
     throw std::invalid_argument("join_request is not a WrappedJoinRequest in base64");
   }
   proto::JoinRequest request;
-  if (!request.ParseFromString(wrapper.compression() == proto::WrappedJoinRequest::GZIP
-                                   ? decompress_request(wrapper.join_request())
-                                   : wrapper.join_request())) {
+  if (!parse_bounded_message(wrapper.compression() == proto::WrappedJoinRequest::GZIP
+                                 ? decompress_request(wrapper.join_request())
+                                 : wrapper.join_request(),
+                             request)) {
     throw std::invalid_argument("join_request does not contain a JoinRequest");
+  }
+  if (std::cmp_greater(request.add_track_requests_size(), kMaxTracksPerMember)) {
+    throw std::invalid_argument(fmt::format("join_request has {} tracks; the limit is {}",
+                                            request.add_track_requests_size(),
+                                            kMaxTracksPerMember));
   }
   return request;
 }

@@ -20,6 +20,10 @@ struct AccessToken {
   state::ReconnectionState state;
 };
 
+// Returns false if `bytes` is malformed, or takes far more memory when parsed, as a long list of
+// empty messages does.
+bool parse_bounded_message(std::string_view bytes, google::protobuf::Message& message);
+
 // The result still reads as the JWT, with a longer signature.
 std::string format_access_token(const AccessToken& token);
 // Throws std::invalid_argument. It neither parses the JWT nor opens the record.

@@ -132,10 +132,16 @@ def test_our_browser_client_loses_no_data_message_when_its_gateway_is_killed(mee
         assert page.run_script("return numbers") == list(range(200))
 
 
+def kill_directory_node(call):
+    """Leaves a majority."""
+    call.cluster.processes[min(call.cluster.read_nodes("directory"))].kill()
+
+
 def test_kick_ends_media_and_revokes_only_the_old_token(call):
     ann, wes = call.clients["ann"], call.clients["wes"]
     old_token = call.create_livekit_token("ann")
     refreshed_token = ann.run_script("return room.engine.token")
+    kill_directory_node(call)
     call.cluster.run_command("call", "kick", call.name, "ann")
     kick_time = time.time()
     wait_until(lambda: ann.list_events("disconnected") == [[4]])  # PARTICIPANT_REMOVED
@@ -150,4 +156,10 @@ def test_kick_ends_media_and_revokes_only_the_old_token(call):
         assert receiver.list_media_times(sender, "video", kick_time + 2) == []
 
     ann.connect_room(call.get_url(), call.create_livekit_token("ann"))
+    join_time = time.time()
     ann.wait_for_media("wes")
+    assert ann.list_media_times("wes", "audio", join_time)[0] - join_time <= 2
+    ann.run_script("await room.disconnect()")
+    wait_until(lambda: len(wes.list_events("participantDisconnected")) == 2, timeout=2)
+    members = call.cluster.run_json("call", "show", call.name)["members"]
+    assert sorted(member["identity"] for member in members) == ["ned", "wes"]

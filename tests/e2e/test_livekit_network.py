@@ -11,8 +11,9 @@ import websocket
 
 from harness.home_link import HomeLink
 from harness.local_cluster import wait_until
-from home_call import start_home_call
+from home_call import GATEWAY, start_home_call
 from livekit_clients import LiveKitMeeting
+from test_browser_monitoring import list_blamed_links, list_verdicts
 
 
 def encode_join_request(content):
@@ -24,7 +25,7 @@ def encode_join_request(content):
     return base64.urlsafe_b64encode(b"\x08\x01\x12" + varint + compressed).decode()
 
 
-def test_client_behind_a_lossy_link_follows_a_change_of_address(
+def test_lossy_link_is_named_and_its_client_follows_a_change_of_address(
     namespace, make_cluster, tmp_path, livekit_packages
 ):
     with start_home_call(namespace, make_cluster, tmp_path) as home:
@@ -46,6 +47,8 @@ def test_client_behind_a_lossy_link_follows_a_change_of_address(
         for client in (ann, bob):
             client.publish_texts(texts, topic="t")
         wait_until(lambda: bob.list_texts("ann", "t") == texts == ann.list_texts("bob", "t"))
+        expected_links = {f"uplink ann {GATEWAY}", f"downlink ann {GATEWAY}"}
+        wait_until(lambda: list_blamed_links(list_verdicts(home.cluster)) == expected_links, 15)
         link.uplink.loss_ratio = link.downlink.loss_ratio = 0
 
         link.change_address()

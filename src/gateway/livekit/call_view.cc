@@ -95,9 +95,8 @@ void LiveKitCallView::add_tracks(const ParticipantDescription& participant,
     track.set_simulcast(source.layer_count > 1);
     track.set_mime_type(format_mime_type(source.kind, source.codec));
     // Of an SDK's tracks with one label, only the first has an identifier.
-    if (tracks_.try_emplace(sid, webrtc::SourceId{participant.member_id, source.track_id}, track)
-            .second)
-      *info.add_tracks() = std::move(track);
+    const LiveKitSubscriptions::Track entry{{participant.member_id, source.track_id}, track};
+    if (tracks_.try_emplace(sid, entry).second) *info.add_tracks() = std::move(track);
   }
 }
 

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "auth/profile.h"
+#include "client/control/data_stream.h"
 #include "http/message.h"
 #include "livekit/identifiers.h"
 
@@ -96,7 +97,14 @@ void LiveKitDataBridge::deliver_message(TimePoint now, const DataMessage& messag
   if (message.sender_id == 0) {
     queue_delivery(now, {std::move(bytes)});
   } else if (message.is_reliable) {
-    waiting_deliveries_.push_back({std::move(bytes), message.sender_id, message.message_id});
+    const size_t fragment_count = message.payload.size() / client::kDataFragmentBytes + 1;
+    waiting_deliveries_.push_back(
+        {std::move(bytes), message.sender_id, message.message_id, fragment_count});
+    // The sender has given up, and reported, what precedes its window.
+    for (size_t& count = waiting_fragment_counts_[message.sender_id] += fragment_count;
+         count > client::kDataWindowSize;)
+      erase_delivery(
+          std::ranges::find(waiting_deliveries_, message.sender_id, &Delivery::sender_id));
     write_packets(now);
   } else if (waiting_deliveries_.empty()) {
     channels_.send_message(now, {kLossyLabel, std::move(bytes)}, /*is_reliable=*/false);
@@ -130,6 +138,12 @@ void LiveKitDataBridge::report_interruption(TimePoint now) {
 void LiveKitDataBridge::report_failure(TimePoint now, const nlohmann::json& fields) {
   queue_delivery(
       now, {make_user_packet(kFailureTopic, http::serialize_json(fields)).SerializeAsString()});
+}
+
+void LiveKitDataBridge::erase_delivery(const std::deque<Delivery>::iterator& delivery) {
+  if ((waiting_fragment_counts_[delivery->sender_id] -= delivery->fragment_count) == 0)
+    waiting_fragment_counts_.erase(delivery->sender_id);
+  waiting_deliveries_.erase(delivery);
 }
 
 void LiveKitDataBridge::queue_delivery(TimePoint now, Delivery delivery) {
@@ -192,7 +206,7 @@ void LiveKitDataBridge::write_packets(TimePoint now) {
       break;
     unacknowledged_deliveries_.emplace_back(association.get_sent_count(),
                                             Delivery{"", delivery.sender_id, delivery.message_id});
-    waiting_deliveries_.pop_front();
+    erase_delivery(waiting_deliveries_.begin());
   }
   while (!unacknowledged_deliveries_.empty()) {
     const auto& [count, delivery] = unacknowledged_deliveries_.front();

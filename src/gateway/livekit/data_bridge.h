@@ -30,6 +30,7 @@ class LiveKitDataBridge {
   void report_interruption(TimePoint now);
   void handle_tick(TimePoint now);
   bool has_sent_reliable_data() const { return last_sequence_ != 0; }
+  size_t get_waiting_count() const { return waiting_deliveries_.size(); }
   bool has_failed() const { return channels_.get_association().is_closed(); }
 
  private:
@@ -38,6 +39,8 @@ class LiveKitDataBridge {
     // Both are 0 unless the client's acknowledgement confirms a message of the core.
     uint32_t sender_id = 0;
     uint64_t message_id = 0;
+    // At most those of the message in its sender's window.
+    size_t fragment_count = 0;
   };
 
   struct Submission {
@@ -49,6 +52,7 @@ class LiveKitDataBridge {
 
   // Returns nothing for a packet that is invalid or repeated.
   std::optional<Submission> read_submission(const sctp::ChannelMessage& message);
+  void erase_delivery(const std::deque<Delivery>::iterator& delivery);
   void queue_delivery(TimePoint now, Delivery delivery);
   void report_failure(TimePoint now, const nlohmann::json& fields);
   void read_packets(TimePoint now);
@@ -60,8 +64,10 @@ class LiveKitDataBridge {
   bool is_started_ = false;
   // Of the client's reliable packets.
   uint32_t last_sequence_ = 0;
-  // Reliable ones that wait for the association. Their senders' windows limit those of the core.
+  // Reliable ones that wait for the association.
   std::deque<Delivery> waiting_deliveries_;
+  // Their sum, by sender.
+  std::map<uint32_t, size_t> waiting_fragment_counts_;
   // With the association's count of messages up to each.
   std::deque<std::pair<uint64_t, Delivery>> unacknowledged_deliveries_;
   // The core's queue is full. Nothing more is read meanwhile, which stops the client.

@@ -31,7 +31,7 @@ void LiveKitSignaling::handle_message(TimePoint now, std::string_view message,
   now_ = now;
   if (state_ == State::kClosing) return;
   lk::SignalRequest request;
-  if (!request.ParseFromArray(message.data(), message.size()))
+  if (!livekit::parse_bounded_message(message, request))
     throw SignalingError("invalid_message", "a message is not a SignalRequest in binary protobuf");
   if (request.has_ping_req()) {
     lk::Pong pong;

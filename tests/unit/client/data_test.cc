@@ -24,7 +24,8 @@ class DataTest : public CallFixture {
     join_all();
   }
 
-  DataSendResult send_text(Participant& sender, std::string_view text, DataOptions options = {}) {
+  DataSendResult send_text(Participant& sender, std::string_view text,
+                           const DataOptions& options = {}) {
     return sender.core.send_data(now(), as_bytes(text), options);
   }
 

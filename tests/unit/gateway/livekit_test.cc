@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "client/control/data_stream.h"
 #include "gateway/livekit/livekit_signaling.h"
 #include "tests/support/webrtc_offer.h"
 #include "tests/unit/gateway/gateway_fixture.h"
@@ -172,6 +173,15 @@ TEST_P(LiveKitTest, RefusesATrackThatTheTokenOrTheLimitForbids) {
   EXPECT_THAT(sids, SizeIs(kMaxTracksPerMember));
   EXPECT_THAT(add_track(client, lk::CAMERA).request_response().message(),
               HasSubstr("the limit is 16"));
+}
+
+TEST_P(LiveKitTest, KeepsOneWindowPerSenderForAClientWithoutDataChannels) {
+  LiveKitDataBridge bridge(add_participant(0).core, 0, [](ByteView) {});
+  for (uint64_t id = 1; id <= 1000; ++id) {
+    for (const uint32_t sender_id : {1, 2})
+      bridge.deliver_message(now(), {.sender_id = sender_id, .message_id = id});
+  }
+  EXPECT_EQ(bridge.get_waiting_count(), 2 * client::kDataWindowSize);
 }
 
 TEST_P(LiveKitTest, AnswersAnUnsupportedRequest) {

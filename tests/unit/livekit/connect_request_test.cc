@@ -31,8 +31,19 @@ RC_GTEST_PROP(JoinRequestTest, IsReadInEitherAlphabet, (uint64_t number)) {
 }
 
 TEST(JoinRequestTest, RefusesOneThatExpandsBeyondTheLimit) {
-  const std::string text = absl::Base64Escape(wrap_offer(std::string(20'000'000, 'a')));
+  const std::string text = absl::Base64Escape(wrap_offer(std::string(2'000'000, 'a')));
   EXPECT_THAT([&] { parse_join_request(text); }, throws_message("exceeds 131072 bytes"));
+}
+
+TEST(JoinRequestTest, RefusesOneThatExpandsWhenParsed) {
+  proto::JoinRequest request;
+  const auto parse_request = [&] {
+    parse_join_request(absl::Base64Escape(testing::wrap_join_request(request)));
+  };
+  for (int index = 0; index < 17; ++index) request.add_add_track_requests();
+  EXPECT_THAT(parse_request, throws_message("17 tracks"));
+  for (int index = 0; index < 50'000; ++index) request.mutable_add_track_requests(0)->add_layers();
+  EXPECT_THAT(parse_request, throws_message("does not contain"));
 }
 
 TEST(JoinRequestTest, RefusesDamagedOnes) {
