@@ -15,6 +15,8 @@ endforeach()
 set_tests_properties(e2e.copy_count PROPERTIES RUN_SERIAL TRUE)
 # Two browsers and ffmpeg run beside the cluster.
 set_tests_properties(e2e.browser e2e.browser_failover e2e.browser_media PROPERTIES PROCESSORS 6)
+# Several WebRTC stacks encode, and the faults have limits on the wall clock.
+set_tests_properties(e2e.livekit e2e.livekit_faults PROPERTIES PROCESSORS 8)
 # It has limits of 1 and 2 s on the wall clock, and a busy host stalls the browsers' encoders.
 set_tests_properties(e2e.browser_promises PROPERTIES RUN_SERIAL TRUE)
 # A gateway that lacks CPU time sheds video.
