@@ -55,6 +55,8 @@ bool Attachments::handle_member_list(TimePoint now, link::Session& session, Byte
                                       : 0;
     if (!expiry || *expiry < read_wall_clock_()) {
       telemetry_.count_dropped(telemetry::DropReason::kUnauthenticated);
+      // This relay may get the ticket's key later.
+      displaced_members.push_back({id, /*epoch=*/0});
     } else if (holder_epoch > epoch) {
       displaced_members.push_back({id, holder_epoch});
     } else {

@@ -118,10 +118,10 @@ ByteView encode_media_header(uint8_t record_type, const MediaHeader& header,
 // The result's payload points into `record`. Returns nothing for any other record type.
 std::optional<MediaRecord> parse_media_record(uint8_t record_type, ByteView record);
 
-// A member of a shared session's list that another session holds.
+// A member of a shared session's list that another session holds, or whose ticket is refused.
 struct DisplacedMember {
   MemberId member{};
-  // The other session's. See ListedMember.
+  // The other session's, or 0. See ListedMember.
   uint32_t epoch = 0;
 
   friend bool operator==(const DisplacedMember&, const DisplacedMember&) = default;

@@ -145,6 +145,7 @@ TEST_F(SharedSessionTest, MemberWithoutItsOwnValidTicketNeitherSendsNorReceives)
   list[2].member = MemberId{12};
   gateway.list_members(list);
   EXPECT_EQ(get_relay(1).get_drop_count(DropReason::kUnauthenticated), 4);
+  EXPECT_EQ(gateway.status.displaced_members.size(), 4);
   send_to_members(client, {10, 11, 12, 13, 14});
   EXPECT_THAT(take_lists(gateway), ElementsAre(ElementsAre(10)));
   for (uint32_t sender = 10; sender <= 14; ++sender) gateway.send_audio(sender, client);
