@@ -27,6 +27,8 @@ class BoundSearch {
   // The last search has ended at another link's rate, so the next is due.
   void skip_interval() { end_time_ = TimePoint::min(); }
   bool is_searching() const { return search_.has_value(); }
+  // Whether a probe of the running search has met a queue or a policer.
+  bool has_saturated_link() const { return search_ && search_->saturation_count > 0; }
   bool is_probing() const { return search_ && search_->is_running; }
   // The longest time that a probe of the running search has waited for the budget.
   Duration get_budget_wait() const { return search_ ? search_->budget_wait : 0ns; }

@@ -117,7 +117,10 @@ double DirectLimit::get_mean_rate() const {
       uplink_.get_bound().get_bucket_bit_count() > congestion::CapacityBound::kMaxBucketBitCount;
   // After a fall, a source far above the bound is dropped instead.
   // At the end of a fallback the other members return to their relays within a window.
-  if (search_.is_searching() && load_.relayed_video_rate > 0 && !is_policed &&
+  // A probe that saturates the link near the bound has confirmed it. The next would exceed it.
+  const bool is_confirmed =
+      search_.has_saturated_link() && get_recovery_rate() == 0 && get_estimated_rate() < rate;
+  if (search_.is_searching() && load_.relayed_video_rate > 0 && !is_policed && !is_confirmed &&
       (get_recovery_rate() == 0 || get_base_rate() < get_proven_rate() * 5 / 4) &&
       exemption_time_ == TimePoint::min()) {
     // The pacer keeps a faster source within the bound.
