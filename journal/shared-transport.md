@@ -37,4 +37,34 @@ A gateway flushed its uplink at the end of each frame, only so that the frame di
 
 ## Measured
 
-MEASUREMENTS
+On a shared Xeon virtual machine under other load, so compare only within a table. `listcast-bench trial --forwarder gateway-per-member --participants 48 --max-hold-time-ms 0`,
+with the six gateways on two cores; three alternated runs. With 8 browsers per gateway, fixed costs per round weigh much more than at capacity.
+
+| One browser per call and gateway | Gateways' µs per delivered packet |
+|---|---|
+| Commit `edefee46` | 22.5, 21.8, 21.8 |
+| All changes to the gateway up to `7fc4ecfc`, with the relay of `edefee46`, which makes the gateway measure each packet | 16.8, 15.8, 15.0 |
+| The same with the lighter link | **14.8, 14.5, 14.9** |
+
+Sharing, with 5 calls of six in two sites on `listcast-lab`, against the relay of `edefee46`, which gets a session per member: 62.3, 55.0 and 62.5 participants per server core against 56.4, 53.8 and 61.8. Three of
+the six runs were invalid, because the emulator was late. The relays' own cost did not fall at this load: they send less, but hold nothing. In simulation, four members receive a video for under 1.2 times its bytes.
+
+Afterwards the link and the client are about 16% of a gateway's profile, and the estimators 0.6%. The kernel has 39%, of which sends are 25 and receives 7. The rest is flat.
+
+## Tried: polling the call's socket
+
+With one browser per call and gateway, the hold at the sender's input batches each sender alone. Reading the call's socket only every 4 ms batches all senders, and takes it out of `epoll`.
+`experiments/polled_cluster_port` has the patch for `7fc4ecfc`; `HOLD` and `POLL` in the environment set the two durations in ms. One gateway with 8 browsers on its own core, 2 s, two runs:
+
+| Input hold, polling | CPU ms | `recvmmsg` | `sendmsg` | p50 ms | Relay cores |
+|---|---|---|---|---|---|
+| **4 ms, none** | 354, 340 | 7,200 | 9,000 | 4.0, 4.2 | 0.18 |
+| 4 ms, 4 ms | 320, 321 | 5,400 | 8,500 | 4.8, 4.9 | 0.19, 0.20 |
+| None, 4 ms | 364, 337 | 5,500 | 10,200 | 3.2, 3.2 | 0.23, 0.27 |
+
+I expected it to halve the sends. It saves 6%, because a pass still needs several sends for packets of different sizes. Two holds save 7% of the CPU time, but can take 8 of the 10 ms that limit the
+capacity. So the hold stays in one place.
+
+**A wrong measurement.** The first comparison showed no difference at all. A relay on a busy host reads only every 7 ms, which had already batched everything.
+
+**Not tried.** One socket per thread for all calls would save a part of the receives. It needs a map from session ids to calls, also for the directory's sessions.
