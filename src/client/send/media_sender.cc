@@ -77,7 +77,7 @@ void MediaSender::mark_resumption_point(TimePoint now, Peer& peer) {
   if (point.epoch() == peer.channel.get_peer_epoch()) return;
   point.set_epoch(peer.channel.get_peer_epoch());
   point.clear_next_sequences();
-  for (uint8_t id = 0; id < tracks_.size(); ++id) {
+  for (size_t id = 0; id < tracks_.size(); ++id) {
     point.add_next_sequences(tracks_[id].next_sequence);
     // The peer discards every earlier keyframe.
     if ((tracks_[id].listed & to_bit(peer.slot)) != 0) request_keyframe(now, id);
@@ -141,11 +141,12 @@ void MediaSender::set_suspended(uint8_t track_id, bool is_suspended) {
 std::vector<LocalStream> MediaSender::list_local_streams(TimePoint now) const {
   std::vector<LocalStream> streams;
   if (router_.get_local_peers() == 0) return streams;
-  for (uint8_t id = 0; id < tracks_.size(); ++id) {
+  for (size_t id = 0; id < tracks_.size(); ++id) {
     const Track& track = tracks_[id];
     if (track.last_send_time <= now - telemetry::kWindowSeconds * 1s) continue;
     LocalStream& stream = streams.emplace_back(LocalStream{
-        id, is_video_track(id) ? TrackKind::kVideo : TrackKind::kAudio, track.last_send_time});
+        static_cast<uint8_t>(id), is_video_track(id) ? TrackKind::kVideo : TrackKind::kAudio,
+        track.last_send_time});
     for_each_slot(track.listed, [&](size_t slot) {
       const Peer& peer = peers_.get_peer(slot);
       stream.receivers.push_back(to_integer(peer.member.id));

@@ -36,8 +36,8 @@ class LayerDemandTest : public client::CallFixture {
         needs_keyframe_ = true;
         ++change_count_;
       }
-      const bool is_keyframe = std::exchange(needs_keyframe_, false) |
-                               (std::exchange(sender.keyframe_request_count, 0) > 0);
+      needs_keyframe_ |= std::exchange(sender.keyframe_request_count, 0) > 0;
+      const bool is_keyframe = std::exchange(needs_keyframe_, false);
       for (size_t layer = 0; layer < kPacketCounts.size(); ++layer) {
         for (size_t count = 1; needed_layers_[layer] && count <= kPacketCounts[layer]; ++count)
           sender.send_packet(layer, 1000, {is_keyframe, count == kPacketCounts[layer]});
