@@ -14,3 +14,6 @@ Matroska lists its streams in the header. Declaring a picture that may never com
 offset. Offsets change only by over 25 ms with reports and 100 ms without, so that jitter cuts no audio, and drift is still followed. A report that puts a stream over 1 s from its arrival is of another clock.
 
 Pauses are filled with Opus silence, because tools that decode to samples ignore gaps in timestamps.
+
+**Real senders.** Chromium, Firefox and `@livekit/rtc-node` were recorded for 30 s on an overloaded machine, with the browsers' gateway killed at 10 s and a camera off for 2 s. All files decoded without an error through changes of layer,
+and each had 1,499 or 1,500 audio frames. Firefox's video had gaps of 0.4 to 1 s, whose cause was not traced. The recorder used 0.42 s of CPU time and 50 MiB. Their lip sync was not measured; the test's synthetic sender's is.

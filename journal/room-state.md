@@ -54,3 +54,16 @@ The requester waits, not the replica, whose HTTP threads also serve the monitor.
 
 `SendData` has no member to send it. A hidden member per message costs two writes and a seat, and a message in the roster goes to everyone with every later change.
 So the watched replicas push it, as they ask for tracks, and the requester repeats it until each recipient has confirmed. A replica keeps ids for 3 s and no payload.
+
+## Timings
+
+Medians of 20 requests through `livekit-server-sdk` and a gateway of `listcast up`, for a call of 16, on a machine with a load of three to five times its cores:
+
+| Request | Time |
+|---|---|
+| `CreateRoom`, `UpdateRoomMetadata` with 4 to 8 kB | 56 ms |
+| `ListParticipants`, `UpdateParticipant` | 108 ms |
+| `SendData` of 1 byte; of 16 kB | 69 ms; 265 ms |
+| `ListRooms` of 6,021 (two requests) | 0.6 s |
+
+64 concurrent requesters created 469 rooms per second, and the last webhook followed within 4 s.

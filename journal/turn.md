@@ -22,4 +22,4 @@ With coturn 4.6.1 and Chromium in one network namespace, with the media ports dr
 
 - From the click on Join to a completed DTLS handshake: 2.39, 2.44 and 2.39 s, of which 2 s are the direct attempt.
 - With `--stale-nonce=2` and credentials that had expired 3 s earlier, a refresh succeeded after the 438, and a new allocation got 401. So 10 minutes suffice for a call of any length.
-- Chromium sends `turns:` through its HTTP proxy. Firefox was not tried.
+- Chromium sends `turns:` through its HTTP proxy. Firefox and `@livekit/rtc-node` exchanged media over `turn:` on TCP; neither was tried with TLS or a proxy.
