@@ -20,7 +20,9 @@ import pytest
 from example_chat import hold_chat
 from harness.local_cluster import BUILD_DIRECTORY, SOURCE_DIRECTORY, start_process, wait_until
 
-PACKAGE_NAMES = {"listcast", "liblistcast0", "liblistcast-dev", "python3-listcast"}
+PACKAGE_NAMES = {
+    "listcast", "listcast-recorder", "liblistcast0", "liblistcast-dev", "python3-listcast"
+}
 
 
 def run_tool(*command: Any, **options: Any) -> str:
@@ -49,6 +51,7 @@ def test_packages_declare_dependencies(packages: dict[str, Path]) -> None:
     fields = {name: run_tool("dpkg-deb", "-f", path, "Depends") for name, path in packages.items()}
     assert "libsodium" in fields["listcast"] and "libsodium" in fields["liblistcast0"]
     assert "sqlite" not in fields["liblistcast0"] and "boost" not in fields["liblistcast0"]
+    assert "libavformat" in fields["listcast-recorder"] and "libav" not in fields["listcast"]
     assert "liblistcast0" in fields["liblistcast-dev"]
     assert "liblistcast0" in fields["python3-listcast"]
 
