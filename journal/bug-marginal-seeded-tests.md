@@ -9,4 +9,6 @@ Their limits, seeds and workloads stay. Each is now a strict expected failure of
 | `scenario.home-links.random-loss` | One of 400 flows stops for 1.26 s | Of seeds 2 to 11, release 0.5.0 fails 2 and this version 4 | Not traced. The sample is too small to show or exclude a regression. |
 | `BurstOfTheLargestRostersAppliesWithinTwoSecondsOnSlowLinks` | 2 of 14 samples are over 2 s late, and none over 2.5 s, which the test now asserts | 1 of 32 fails; release 0.5.0 was not measured | Not traced |
 
+The third passes again with its seed, and is an ordinary test. Seeds 65 and 74 of the first 96 show the fault; `KnownIssueBurstOfTheLargestRostersAppliesLate` has the first.
+
 The seven seeds that showed the simulator's rare faults no longer meet them. They are ordinary tests now, and seeds of a fresh batch show those faults.
