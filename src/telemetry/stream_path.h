@@ -47,7 +47,8 @@ struct StreamPath {
   LossWindow inside_relay;
   // The latest probe: its blocks, this relay's last, and the receivers that it listed.
   absl::InlinedVector<ProbeBlock, 2> blocks;
-  absl::InlinedVector<MemberId, kMaxCallSize> receivers;
+  // Most calls have no more receivers.
+  absl::InlinedVector<MemberId, 6> receivers;
   // Bit i says that it has ended at this relay for receivers[i].
   uint16_t local_receivers = 0;
   static_assert(kMaxCallSize <= 16);

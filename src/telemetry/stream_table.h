@@ -13,25 +13,19 @@ enum class Direction : uint8_t { kInbound, kOutbound };
 
 // One stream's packet counts at one relay, per neighbor relay and direction. All counts wrap.
 struct StreamCounters {
-  struct LinkCounter {
-    RelayId relay;
-    Direction direction;
-    uint32_t count;
-  };
-
   // Starts at zero for a new link. With all counters in use, restarts them under a new generation.
   uint32_t& get_link_counter(RelayId relay, Direction direction) {
+    static_assert(kMaxRelayId <= UINT16_MAX / 2);
+    const auto key = static_cast<uint16_t>(2 * to_integer(relay) + to_integer(direction));
     for (uint8_t index = 0; index < link_count; ++index) {
-      if (links[index].relay == relay && links[index].direction == direction) {
-        return links[index].count;
-      }
+      if (link_keys[index] == key) return link_counts[index];
     }
-    if (link_count == links.size()) {
+    if (link_count == link_keys.size()) {
       link_count = 0;
       ++generation;
     }
-    links[link_count] = {relay, direction, 0};
-    return links[link_count++].count;
+    link_keys[link_count] = key;
+    return link_counts[link_count++] = 0;
   }
 
   uint32_t received_count = 0;
@@ -41,8 +35,9 @@ struct StreamCounters {
   bool is_used = true;
   bool has_unreported_drops = false;
   uint8_t link_count = 0;
-  // One inbound link and one branch per receiver.
-  std::array<LinkCounter, kMaxCallSize> links{};
+  // One inbound link and one branch per receiver. A key combines the relay and the direction.
+  std::array<uint16_t, kMaxCallSize> link_keys{};
+  std::array<uint32_t, kMaxCallSize> link_counts{};
 };
 
 // The StreamCounters of at most `capacity` streams. Forwarding never reads it. An active stream is

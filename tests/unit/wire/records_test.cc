@@ -59,9 +59,10 @@ TEST(MediaRecordTest, HeaderSizesMatchTheProtocolDocument) {
   MediaHeader header = generate_header(random, kMaxReceiverCount);
   header.sequence = 10'000;
   header.dropped_count = 1;
-  EXPECT_EQ(encode_record(kUplinkMediaRecord, header, 0).size(), 93);
-  EXPECT_EQ(encode_record(kTransitMediaRecord, header, 0).size(), 108);
+  EXPECT_EQ(encode_record(kUplinkMediaRecord, header, 0).size(), 125);
+  EXPECT_EQ(encode_record(kTransitMediaRecord, header, 0).size(), 140);
   EXPECT_EQ(encode_record(kDownlinkMediaRecord, header, 0).size(), 8);
+  EXPECT_EQ(encode_record(kSharedMediaRecord, header, 0).size(), 129);
   header.sequence = kMaxSequence;
   header.dropped_count = 2;
   EXPECT_EQ(encode_record(kTransitMediaRecord, header, 0).size(), kMaxMediaHeaderSize);
