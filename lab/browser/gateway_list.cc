@@ -37,8 +37,9 @@ Announcement parse_announcement(const nlohmann::json& message) {
     if (gateway.contains("machine")) entry.machine = entry.site + "/" + gateway["machine"].dump();
     if (gateway.at("name") == message.at("gateway")) result.sender = entry;
   }
-  std::ranges::stable_partition(
-      result.entries, [&](const GatewayEntry& entry) { return entry.site == result.sender.site; });
+  std::stable_partition(
+      result.entries.begin(), result.entries.end(),
+      [&](const GatewayEntry& entry) { return entry.site == result.sender.site; });
   return result;
 }
 
