@@ -41,8 +41,22 @@ The first version returned every browser to the call's first gateway once that w
 each flow, and 10 of 140 seeds then failed the check of delivery after recovery. A browser now returns only from another site, or from a
 full gateway, and waits up to 10 s for a pause in speech. No seed of 82 failed that check. Within a site, load returns as calls end.
 
+## Results
+
+| Scenario | Run | Result |
+|---|---|---|
+| `join-burst-webrtc.json` | Simulated time, full size, seed 2 | Every check passes. First media takes 619 ms at p99. |
+| `machine-loss-at-peak.json` with 25 of its 80 calls | Simulated time, seed 1 | Every check passes. The longest gap is 867 ms. |
+| The same | Real processes at nice -5 on a busy machine; invalid, as the lab was 5 ms late | Every check passes. The longest gap is 922 ms. |
+| The same | At normal priority; the lab was 7 ms late | Seven checks fail, mostly in one large call, with gaps of up to 2.8 s. |
+| The same at full size | Real processes on a saturated machine; the lab was over 100 ms late | No information about the product's timing |
+
+Neither scenario has had a valid run on real processes. Behind a round-robin balancer, Chromium's audio stops for 0.14 to 0.28 s in a drain, and for 0.40 to 0.54 s
+at a paused gateway (four runs). A page of release 0.5.0 joins, and leaves a draining or paused gateway.
+
 ## Mistakes
 
 - `timeout_ms` became fractional once it was computed from a deadline, and the gateway refused the join. Only a real Chromium showed it,
   because the tests' clock has whole milliseconds.
 - Changing the first port tried by a client's path selection, to reach another machine, made the choice flap. Reordering the ranked relays does not.
+- The client always sent `?gateway=NAME` to a shared URL. A balancer that maps every name to one gateway then left it without a standby. It now alternates with plain requests.

@@ -77,7 +77,7 @@ HttpResponse ConfigService::serve_config() {
   return {.body = signed_config_, .content_type = "application/octet-stream"};
 }
 
-HttpResponse ConfigService::submit_request(const HttpRequest& http_request, Request request) {
+HttpResponse ConfigService::submit_request(const HttpRequest& http_request, Request&& request) {
   const std::string& id = http_request.get_parameter("request_id");
   const std::lock_guard lock(mutex_);
   check_replica();

@@ -55,7 +55,7 @@ class ConfigService {
   void check_replica() const;
 
   admin::HttpResponse serve_config();
-  admin::HttpResponse submit_request(const admin::HttpRequest& http_request, Request request);
+  admin::HttpResponse submit_request(const admin::HttpRequest& http_request, Request&& request);
   admin::HttpResponse submit_file(const admin::HttpRequest& http_request);
   void read_stored_config();
   // Returns false if another node has changed the file meanwhile.

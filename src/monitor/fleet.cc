@@ -1,7 +1,6 @@
 #include "monitor/fleet.h"
 
 #include <future>
-#include <ranges>
 #include <utility>
 
 #include "cluster/find_node.h"
@@ -158,7 +157,8 @@ std::vector<admin::AdminClient> Fleet::list_witnesses(const Fleet& previous,
       clients.try_emplace(relay.site == removed->site, access_.make_client(relay.admin_address));
   }
   std::vector<admin::AdminClient> witnesses;
-  std::ranges::copy(std::views::values(clients), std::back_inserter(witnesses));
+  witnesses.reserve(clients.size());
+  for (const auto& [is_in_site, client] : clients) witnesses.push_back(client);
   return witnesses;
 }
 
