@@ -57,6 +57,16 @@ void abort_unless(bool condition, const char* message) {
   std::abort();
 }
 
+bool refuses_segmentation() {
+  static const bool is_enabled = std::getenv("INTERPOSER_REFUSE_SEGMENTATION") != nullptr;
+  return is_enabled;
+}
+
+bool is_segmented(const msghdr& message) {
+  const cmsghdr* control = CMSG_FIRSTHDR(&message);
+  return control != nullptr && control->cmsg_type == UDP_SEGMENT;
+}
+
 // Returns whether to refuse `message`. Aborts unless the thread resends each refused batch exactly
 // once, before anything else.
 bool check_segmented_send(const msghdr& message) {
@@ -73,7 +83,7 @@ bool check_segmented_send(const msghdr& message) {
   }
   abort_unless(refused_batch.find(bytes) == std::string::npos,
                "interposer: a refused batch was resent twice\n");
-  if (control == nullptr || control->cmsg_type != UDP_SEGMENT) return false;
+  if (!is_segmented(message)) return false;
   refused_batch = bytes;
   resent_size = 0;
   return true;
@@ -95,15 +105,20 @@ ssize_t sendmsg(int descriptor, const msghdr* message, int flags) {
   if (cost != nullptr) {
     std::this_thread::sleep_for(std::chrono::nanoseconds(*cost * message->msg_iov->iov_len));
   }
-  static const bool is_enabled = std::getenv("INTERPOSER_REFUSE_SEGMENTATION") != nullptr;
-  if (!is_enabled || !check_segmented_send(*message)) return original(descriptor, message, flags);
+  if (!refuses_segmentation() || !check_segmented_send(*message))
+    return original(descriptor, message, flags);
   errno = EIO;
   return -1;
 }
 
 int sendmmsg(int descriptor, mmsghdr* messages, unsigned count, int flags) {
   for (unsigned index = 0; index < count; ++index) {
-    const ssize_t size = sendmsg(descriptor, &messages[index].msg_hdr, flags);
+    // The kernel hides the error of any message but the first, so a caller learns of a refusal only
+    // from the sendmsg that follows.
+    errno = EIO;
+    const msghdr& message = messages[index].msg_hdr;
+    const bool is_refused = refuses_segmentation() && is_segmented(message);
+    const ssize_t size = is_refused ? -1 : sendmsg(descriptor, &message, flags);
     if (size < 0) return index > 0 ? static_cast<int>(index) : -1;
     messages[index].msg_len = size;
   }

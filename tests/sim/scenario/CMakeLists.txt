@@ -39,6 +39,12 @@ listcast_add_scenario_test(relays/hot-relay --call-count 40 --relay-speed 0.2 EX
 listcast_add_scenario_test(relays/full-site --call-count 32 --relay-speed 0.2 EXCLUDE P7 "P8 99.9%")
 listcast_add_scenario_test(relays/all-overloaded --call-count 9 --relay-speed 0.06
   EXCLUDE P5 P7 "P8 99.9%")
+# A known issue (README.md): the first check must fail, and no other one.
+add_test(NAME scenario.relays.failure-at-80-percent COMMAND listcast-sim --call-count 80
+  --relay-speed 0.2 --scenario ${PROJECT_SOURCE_DIR}/scenarios/relays/failure-at-80-percent.json)
+set_tests_properties(scenario.relays.failure-at-80-percent PROPERTIES LABELS scenario
+  PASS_REGULAR_EXPRESSION "\"valid\":true,\"checks\":.{[^}]*\"status\":\"fail\""
+  FAIL_REGULAR_EXPRESSION "},{[^}]*\"status\":\"[^p]")
 # A known issue (README.md): the check of the video fails in most seeds.
 add_test(NAME scenario.relays.distant-overload COMMAND sh -c
   [[for seed in $(seq 10); do "$0" --scenario "$1" --relay-speed 0.016 --seed $seed || break; done]]
