@@ -1,5 +1,7 @@
 #include "gateway/input_queue.h"
 
+#include "rtp/rtcp.h"
+
 namespace listcast::gateway {
 namespace {
 
@@ -15,6 +17,8 @@ void InputQueue::add_datagram(TimePoint now, TimePoint arrival_time, const IceRo
     timer_.advance_deadline(
         now, std::chrono::floor<std::chrono::milliseconds>(arrival_time + kMaxHoldDuration));
   }
+  // A receiver's jitter buffer grows by the time that a repair takes.
+  if (rtp::starts_with_nack(datagram)) timer_.advance_deadline(now, now);
   datagrams_.add_datagram(arrival_time, route, datagram);
 }
 

@@ -138,6 +138,11 @@ size_t estimate_rtcp_work(ByteView datagram) {
   return work;
 }
 
+bool starts_with_nack(ByteView datagram) {
+  return datagram.size() >= 2 && (datagram[0] & kFormatMask) == kNackFormat &&
+         datagram[1] == kTransportLayerFeedbackType;
+}
+
 RtcpWriter::RtcpWriter(const SenderReport& report, std::string_view canonical_name)
     : ssrc_(report.ssrc) {
   add_packet(
@@ -198,11 +203,12 @@ RtcpWriter& RtcpWriter::add_bit_rate(uint32_t media_ssrc, uint64_t bits_per_seco
       {ssrc_, 0, kRembIdentifier, kOneSsrc | exponent << kRembMantissaBits | mantissa, media_ssrc});
 }
 
-RtcpWriter& RtcpWriter::add_reference_time_reply(const ReferenceTime& reference) {
+RtcpWriter& RtcpWriter::add_reference_time_reply(const ReferenceTime& reference, Duration delay) {
   constexpr uint32_t kWordCount = 3;
   return add_packet(kExtendedReportType, 0,
                     {ssrc_, kReferenceDelayBlock << 24 | kWordCount, reference.ssrc,
-                     static_cast<uint32_t>(reference.ntp_time >> 16), 0});
+                     static_cast<uint32_t>(reference.ntp_time >> 16),
+                     static_cast<uint32_t>(to_microseconds(delay) * 65536 / 1'000'000)});
 }
 
 RtcpWriter& RtcpWriter::add_goodbye() {

@@ -58,6 +58,9 @@ std::optional<RtcpContent> parse_rtcp(ByteView datagram);
 // parse_rtcp is proportional to that, and the time of this function only to the size.
 size_t estimate_rtcp_work(ByteView datagram);
 
+// Whether the first packet of `datagram` is a generic NACK. SRTCP leaves its header unencrypted.
+bool starts_with_nack(ByteView datagram);
+
 // Builds a compound packet, which starts with a report and the canonical name of its sender.
 class RtcpWriter {
  public:
@@ -72,8 +75,8 @@ class RtcpWriter {
   RtcpWriter& add_picture_loss(uint32_t media_ssrc);
   // A receiver estimated maximum bit rate (REMB).
   RtcpWriter& add_bit_rate(uint32_t media_ssrc, uint64_t bits_per_second);
-  // For an answer that leaves without delay.
-  RtcpWriter& add_reference_time_reply(const ReferenceTime& reference);
+  // `delay` is since the arrival of `reference`.
+  RtcpWriter& add_reference_time_reply(const ReferenceTime& reference, Duration delay);
   RtcpWriter& add_goodbye();
 
   const Bytes& get_datagram() const { return datagram_; }

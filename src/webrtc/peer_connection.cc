@@ -179,7 +179,7 @@ bool PeerConnection::handle_datagram(TimePoint now, TimePoint arrival_time, Byte
              !rtcp_budget_.try_consume(arrival_time, rtp::estimate_rtcp_work(plaintext))) {
     ++counters_.rate_limit_drop_count;
   } else if (const auto content = rtp::parse_rtcp(plaintext)) {
-    handle_rtcp(*content);
+    handle_rtcp(arrival_time, *content);
   } else {
     ++counters_.invalid_rtp_count;
   }
@@ -269,17 +269,18 @@ void PeerConnection::update_layer_order(LayerId layer, ByteView payload) {
   handler_.handle_layer_change(now_);
 }
 
-void PeerConnection::handle_rtcp(const rtp::RtcpContent& content) {
+void PeerConnection::handle_rtcp(TimePoint arrival_time, const rtp::RtcpContent& content) {
   if (content.sender_report) {
     const auto name = stream_names_.find(content.sender_report->ssrc);
     const auto layer = name == stream_names_.end() ? std::nullopt : find_layer(name->second);
-    if (layer) layer->get_stream().handle_sender_report(now_, *content.sender_report);
+    if (layer) layer->get_stream().handle_sender_report(now_, arrival_time, *content.sender_report);
   }
   // Without its round-trip time, Chromium repeats a NACK only every 100 ms.
   if (content.reference_time) {
-    downlink_.send_rtcp(now_, rtp::RtcpWriter(kFeedbackSsrc, kFeedbackName)
-                                  .add_reference_time_reply(*content.reference_time)
-                                  .get_datagram());
+    downlink_.send_rtcp(now_,
+                        rtp::RtcpWriter(kFeedbackSsrc, kFeedbackName)
+                            .add_reference_time_reply(*content.reference_time, now_ - arrival_time)
+                            .get_datagram());
   }
   // The feedback also reports a loss whose NACK is lost, or that no later packet of its stream
   // reveals.

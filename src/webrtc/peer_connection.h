@@ -158,7 +158,7 @@ class PeerConnection {
   void update_senders(const Offer& offer, const std::map<SourceId, std::string>& subscriptions,
                       const SubscriptionOptions& options);
   void handle_rtp(TimePoint arrival_time, const rtp::Packet& packet);
-  void handle_rtcp(const rtp::RtcpContent& content);
+  void handle_rtcp(TimePoint arrival_time, const rtp::RtcpContent& content);
   // `mid` and `rid` are empty if the packet lacks them.
   std::optional<LayerId> learn_stream_name(uint32_t ssrc, std::string_view mid,
                                            std::string_view rid);

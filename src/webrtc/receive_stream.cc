@@ -141,10 +141,11 @@ void ReceiveStream::track_sequence(TimePoint now, uint16_t sequence, bool is_ret
   highest_sequence_ += step;
 }
 
-void ReceiveStream::handle_sender_report(TimePoint now, const rtp::SenderReport& report) {
+void ReceiveStream::handle_sender_report(TimePoint now, TimePoint arrival_time,
+                                         const rtp::SenderReport& report) {
   if (report.ssrc != ssrc_) return;
   sender_report_id_ = report.ntp_time >> 16;
-  sender_report_time_ = now;
+  sender_report_time_ = arrival_time;
   translator_.add_sender_report(now, report);
 }
 

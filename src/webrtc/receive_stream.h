@@ -20,7 +20,7 @@ class ReceiveStream {
 
   // Takes media, RED and retransmissions. Returns false for another payload type.
   bool handle_packet(TimePoint now, rtp::Packet packet);
-  void handle_sender_report(TimePoint now, const rtp::SenderReport& report);
+  void handle_sender_report(TimePoint now, TimePoint arrival_time, const rtp::SenderReport& report);
   // See rtp::kTrackUplinkLossId.
   void set_uplink_loss(uint8_t fraction) { uplink_loss_ = fraction; }
   // The request is repeated, ever less often, until a keyframe starts.

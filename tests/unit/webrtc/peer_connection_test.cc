@@ -571,5 +571,14 @@ TEST_F(PeerConnectionTest, AnswersReferenceTime) {
               ElementsAre(5, 0, 0, 3, 0, 0, 0, 9, 3, 4, 5, 6, 0, 0, 0, 0));
 }
 
+// Otherwise the browser counts the gateway's hold as round-trip time.
+TEST_F(PeerConnectionTest, ReferenceTimeReplyStatesItsDelay) {
+  start_subscription({&vp8, 96});
+  read_delay = 4ms;
+  send_packet({0x80, 207, 0, 4, 0, 0, 0, 9, 4, 0, 0, 2, 1, 2, 3, 4, 5, 6, 7, 8});
+  const Bytes reply = receive_packets().at(0);
+  EXPECT_THAT(Bytes(reply.end() - 4, reply.end()), ElementsAre(0, 0, 1, 6));
+}
+
 }  // namespace
 }  // namespace listcast::webrtc
