@@ -4,9 +4,10 @@
 
 | Question | Options | Choice |
 |---|---|---|
-| What a sender knows | A new message from receivers; the tracks that they decline | The declined tracks, which already cover preferences, downlinks and overload, for browsers and SDK clients. |
+| What a sender knows | A new message from receivers; their control state | The control state, whose layer choice already covers preferences, downlinks and overload, for browsers and SDK clients. |
 | Layers below a received one | Stop them; keep them | Keep them. A receiver accepts them as its fallback, and the sender's own uplink may pause the higher one. They are 30% of the upload. |
 | How a stopped layer looks | Muted; unchanged | Unchanged, at its last rate. A limited receiver never accepts a muted track or one without a rate, so the layer would not return. With a rate that fell to zero, it would accept and decline in turn. |
+| A layer that does not fit a downlink | Stop it; keep the lowest such layer | Keep it. It was stopped at first, and a Chromium test then lost its video for good in about 1 of 3 runs: a burst had inflated the lowest layer's rate, and a stopped layer is never measured again. Receivers now name the tracks that they do not need, and those of 0.5.0 name none. |
 | A layer without a measured rate | | It counts as needed, as after an unmute or a move. |
 | A client that ignores the event | | Its packets are still forwarded and measured. |
 

@@ -172,7 +172,8 @@ class ClientCore {
   ErrorCode set_track_muted(TimePoint now, std::uint8_t track_id, bool is_muted);
   ErrorCode unpublish_track(TimePoint now, std::uint8_t track_id);
   std::vector<TrackInfo> list_local_tracks() const;
-  // For video: whether some member accepts the track, or its rate has yet to be measured.
+  // For video: whether some member accepts the track or waits for its rate to fit, or that rate has
+  // yet to be measured. Requires ClientOptions::exchanges_peer_data.
   bool is_track_needed(std::uint8_t track_id) const;
   // The source has been asked to stop a track that is not needed. Unlike a muted one, it stays
   // available to receivers at its last rate.

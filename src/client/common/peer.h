@@ -89,6 +89,7 @@ struct Peer {
   // What this client tells the peer; see proto::PeerState.
   TrackMask withheld_tracks = 0;
   TrackMask declined_tracks = 0;
+  TrackMask unneeded_tracks = 0;
   google::protobuf::RepeatedPtrField<proto::TrackPause> pauses;
   google::protobuf::RepeatedPtrField<proto::ObservedAddress> observed_addresses;
   proto::ResumptionPoint resumption_point;

@@ -135,6 +135,7 @@ Demand allocate_share(TimePoint now, TimePoint receive_time, const PeerTable& pe
     if (keeps_video_limit(*peer)) peer->limit_compliance_time = now;
     peer->video_limit_kbps = 0;
     peer->declined_tracks = is_restricted ? std::numeric_limits<TrackMask>::max() : 0;
+    peer->unneeded_tracks = peer->declined_tracks;
   }
 
   for (auto& [priority, choices] : choices_by_priority) {
@@ -154,6 +155,9 @@ Demand allocate_share(TimePoint now, TimePoint receive_time, const PeerTable& pe
       for (const Layer& layer : std::span(choice.layers).first(choice.chosen_count)) {
         peers.get_peer(choice.slot).declined_tracks &= ~to_bit(layer.track_id);
       }
+      const size_t needed_count = std::min(choice.chosen_count + 1, choice.layers.size());
+      for (const Layer& layer : std::span(choice.layers).first(needed_count))
+        peers.get_peer(choice.slot).unneeded_tracks &= ~to_bit(layer.track_id);
     }
   }
   const auto has_video = [](const auto& entry) { return !entry.second.empty(); };

@@ -123,7 +123,7 @@ bool MediaSender::is_needed(uint8_t track_id) const {
   // A receiver with a limited downlink accepts no track whose rate is unknown.
   if (track_id >= tracks_.size() || tracks_[track_id].meter.get_announced_kbps() == 0) return true;
   return std::ranges::any_of(peers_.list_peers(), [&](const Peer& peer) {
-    return peer.is_permitted && (peer.remote_state.declined_tracks() & to_bit(track_id)) == 0;
+    return peer.is_permitted && (peer.remote_state.unneeded_tracks() & to_bit(track_id)) == 0;
   });
 }
 

@@ -15,9 +15,10 @@ class LayerDemandTest : public client::CallFixture {
  protected:
   static constexpr Duration kFrameInterval = 50ms;
   // Of 1,000 bytes, by layer: 160, 480 and 1,440 kbit/s.
-  static constexpr std::array<size_t, 3> kPacketCounts{1, 3, 9};
+  std::array<size_t, 3> packet_counts_{1, 3, 9};
 
   LayerDemandTest() {
+    exchanges_peer_data_ = true;
     add_participants(3, 2);
     join_all();
     tracks_.set_publications(
@@ -38,9 +39,9 @@ class LayerDemandTest : public client::CallFixture {
       }
       needs_keyframe_ |= std::exchange(sender.keyframe_request_count, 0) > 0;
       const bool is_keyframe = std::exchange(needs_keyframe_, false);
-      for (size_t layer = 0; layer < kPacketCounts.size(); ++layer) {
-        for (size_t count = 1; needed_layers_[layer] && count <= kPacketCounts[layer]; ++count)
-          sender.send_packet(layer, 1000, {is_keyframe, count == kPacketCounts[layer]});
+      for (size_t layer = 0; layer < packet_counts_.size(); ++layer) {
+        for (size_t count = 1; needed_layers_[layer] && count <= packet_counts_[layer]; ++count)
+          sender.send_packet(layer, 1000, {is_keyframe, count == packet_counts_[layer]});
       }
     }
   }
@@ -89,13 +90,24 @@ TEST_P(LayerDemandTest, SourceThatNobodyAcceptsStopsAndReturns) {
 }
 
 TEST_P(LayerDemandTest, StoppedLayerKeepsItsRateForALimitedReceiver) {
-  for (const size_t index : {1, 2}) participants_[index].core.set_downlink_limit(now(), 1e6);
+  for (const size_t index : {1, 2}) participants_[index].core.set_downlink_limit(now(), 400e3);
   run_call(30s);
   EXPECT_THAT(needed_layers_, ElementsAre(true, true, false));
   EXPECT_EQ(change_count_, 1);
   participants_[1].core.set_downlink_limit(now(), 3e6);
   run_call(500ms);
   EXPECT_TRUE(is_receiving(1, 2));
+}
+
+TEST_P(LayerDemandTest, LayerThatExceededADownlinkReturnsOnceItsRateFalls) {
+  packet_counts_ = {6, 9, 12};
+  run_call(5s);
+  for (const size_t index : {1, 2}) participants_[index].core.set_downlink_limit(now(), 600e3);
+  run_call(5s);
+  ASSERT_FALSE(is_receiving(1, 0));
+  packet_counts_[0] = 1;
+  run_call(5s);
+  EXPECT_TRUE(is_receiving(1, 0));
 }
 
 TEST(UplinkLimiterTest, AdmitsTheLargestVideoAndBoundsAFloodOfSmallPackets) {
