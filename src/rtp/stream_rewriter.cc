@@ -16,8 +16,11 @@ Packet StreamRewriter::rewrite_packet(TimePoint now, Packet packet) {
     const bool has_wrapped =
         step <= 0 && static_cast<int32_t>(packet.timestamp + timestamp_offset_ - timestamp_) >
                          to_seconds(kMaxTimestampError) * clock_rate_;
-    if (is_restart || closes_sequence_gap_ || has_wrapped || std::abs(step) >= kMaxSequenceStep) {
-      sequence_offset_ = sequence_ + 1 - packet.sequence;
+    const bool is_excessive = std::abs(step) >= kMaxSequenceStep;
+    if (is_restart || closes_sequence_gap_ || has_wrapped || is_excessive) {
+      // A player would take an excessive step for a restart, so one missing number shows the loss.
+      const bool has_loss = is_excessive && !is_restart && !closes_sequence_gap_;
+      sequence_offset_ = sequence_ + 1 + has_loss - packet.sequence;
     } else {
       is_newest = step > 0;
     }

@@ -150,7 +150,8 @@ def test_stereo_and_the_sound_of_a_screen_reach_the_other_browser(call: HomeCall
     ann.run_script(PUBLISH_STEREO_SCRIPT)
     bob.wait_for_script(HAS_ONLY_LEFT_CHANNEL_SCRIPT, "ann")
 
-    list_script = "return [...room.remoteParticipants.get('ann').tracks.values()].map(t => t.source)"
+    list_script = ("return [...room.remoteParticipants.get('ann').tracks.values()]"
+                   ".map(t => t.source)")
     ann.run_script("await room.localParticipant.setScreenShareEnabled(true)")
     wait_until(lambda: bob.read_statistic("ann", "screen_audio", "packetsReceived"))
     ann.run_script("await room.localParticipant.setScreenShareEnabled(false)")

@@ -225,6 +225,16 @@ TEST(StreamRewriterTest, LongPauseWhoseSequenceWrapsIsNoStepBackwards) {
   }
 }
 
+TEST(StreamRewriterTest, LossOfThousandsOfPacketsStaysVisible) {
+  for (const uint16_t missing_count : {2'999, 3'000, 30'000, 40'000}) {
+    StreamRewriter rewriter(90'000);
+    rewriter.rewrite_packet({}, {.sequence = 100, .timestamp = 0, .ssrc = 1});
+    const auto sequence = static_cast<uint16_t>(101 + missing_count);
+    const Packet packet{.sequence = sequence, .timestamp = 20 * 90'000, .ssrc = 1};
+    EXPECT_EQ(rewriter.rewrite_packet(TimePoint{20s}, packet).sequence, 102) << missing_count;
+  }
+}
+
 TEST(Translator, ContinuesAfterARestartWithTheSameNumbers) {
   for (const Duration silence : {0ms, 1000ms}) {
     Chain chain("opus");
