@@ -139,7 +139,8 @@ void run_turn_server(const TurnOptions& options) {
     is_running &= !signal || signal == SIGHUP;
   });
   loop.add_reader(coturn.get_descriptor(), [] {});
-  for (std::string logged_error; is_running;) {
+  std::string logged_error;
+  while (is_running) {
     loop.run_once(io::read_clock() + kReloadInterval);
     if (const std::optional<int> exit_code = coturn.wait_for_exit(0s))
       throw std::runtime_error(fmt::format("coturn has exited with code {}", *exit_code));

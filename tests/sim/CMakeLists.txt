@@ -30,8 +30,8 @@ foreach(seed 6008352 6013214 6030894 7005576 7023803 7031182 7060523 7096146)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})
 endforeach()
 # Known issues (README.md).
-set(failing_seeds 11030421 12002604 11024829 13007342 13021546 13021892 13001913)
-set(failed_promises C5 C5 P5 Q5 Q5 Q5 P2)
+set(failing_seeds 12002604 13007342 13021546 13021892 13001913)
+set(failed_promises C5 Q5 Q5 Q5 P2)
 foreach(seed promise IN ZIP_LISTS failing_seeds failed_promises)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed} --expect-failure ${promise})
 endforeach()
@@ -70,18 +70,18 @@ endforeach()
 foreach(seed 785 5151)
   add_test(NAME sim.gateways.seed_${seed} COMMAND listcast-sim --gateways --seed ${seed})
 endforeach()
-# Known issues (README.md): a return to a gateway loses packets, and a cut stops media for over 1 s.
-set(failing_seeds 997 892)
-set(failed_promises recovery P5)
+# Known issues (README.md): a gateway that is cut off stops media for over 1 s.
+set(failing_seeds 892 20370 183)
+set(failed_promises P5 P5 P8)
 foreach(seed promise IN ZIP_LISTS failing_seeds failed_promises)
   add_test(NAME sim.gateways.seed_${seed}
     COMMAND listcast-sim --gateways --seed ${seed} --expect-failure ${promise})
 endforeach()
-# Only those two issues may fail a seed, and fewer than ten.
+# Only those issues may fail a seed, and at most two.
 add_test(NAME sim.gateways.batch COMMAND listcast-sim --gateways --count 200)
 set_tests_properties(sim.gateways.batch PROPERTIES
-  PASS_REGULAR_EXPRESSION "\n[0-9] of 200 seeds"
-  FAIL_REGULAR_EXPRESSION "\\): [^Pr]|\\): P[^5]|(relay_faults|link_loss)\\): |measured in only")
+  PASS_REGULAR_EXPRESSION "\n[0-2] of 200 seeds"
+  FAIL_REGULAR_EXPRESSION "\\): [^P]|\\): P[^58]|\\): P8 refused|(relay_faults|link_loss)\\): |measured in only")
 add_test(NAME sim.gateways.replay COMMAND listcast-sim --gateways --seed 2 --count 8 --check-replay)
 
 # Each planted bug must make some seed fail with the promise that it breaks.

@@ -63,7 +63,8 @@ ByteView find_parameter_sets(ByteView frame) {
   for (ByteView rest = frame; rest.size() > kStartCode.size();) {
     const int type = rest[kStartCode.size()] & 0x1f;
     if (type >= 1 && type <= 5) return frame.first(frame.size() - rest.size());
-    rest = {std::ranges::search(rest.subspan(1), kStartCode).begin(), rest.end()};
+    rest = {std::search(rest.begin() + 1, rest.end(), kStartCode.begin(), kStartCode.end()),
+            rest.end()};
   }
   return {};
 }

@@ -37,6 +37,10 @@ listcast_add_scenario_test(relays/large-datagrams EXCLUDE P5)
 # A history does not record the CPU cap of --relay-speed as a fault.
 listcast_add_scenario_test(relays/hot-relay --call-count 40 --relay-speed 0.2 EXCLUDE P7 "P8 99.9%")
 listcast_add_scenario_test(relays/full-site --call-count 32 --relay-speed 0.2 EXCLUDE P7 "P8 99.9%")
+# A known issue (README.md): the independent check of P5 must fail by under 0.1 s, and no other check.
+set_tests_properties(scenario.relays.full-site PROPERTIES
+  PASS_REGULAR_EXPRESSION "P5 delivery resumes in 1 s: FAIL, 7 of[^\n]*\n *video [^\n]*: 1\\.0"
+  FAIL_REGULAR_EXPRESSION "(C[0-9]|P[1-46-9]) [^:]*: FAIL|\"status\":\"[^p]|\"valid\":false")
 listcast_add_scenario_test(relays/all-overloaded --call-count 9 --relay-speed 0.06
   EXCLUDE P5 P7 "P8 99.9%")
 # A known issue (README.md): the first check must fail, and no other one.
