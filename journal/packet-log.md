@@ -31,7 +31,7 @@ In three alternated pairs behind veth, against 0.5.0, it gained 1.03, 1.09 and 1
 - **The gain is a third of the prototype's or less.** The removed functions were where the cache misses of the payloads and sessions showed. The misses stayed, and moved to
   `add_log_records` and the prefetches. The prototype also lacked failure detection, routing and telemetry.
 - Starting the MTU search at the flush instead of when a record is logged seemed harmless, as it is 8 ms later. In `scenarios/relays/full-site.json` it lengthened the worst
-  gap in 14 of 18 seeds. With the old timing restored, 9 of 12 seeds are within 2 ms of their old gaps. Why 8 ms matter so much was not traced.
+  gap in 13 of 18 seeds. With the old timing restored, 7 of 12 seeds are within 2 ms of their old gaps. Why 8 ms matter so much was not traced.
 
 ## Transit is still rebuilt
 
