@@ -80,6 +80,8 @@ test-full-load: configure
 
 # The unit tests and a simulator batch under ASan with UBSan. The unit and SDK tests under TSan, apart
 # from the long single-threaded ones. TSan cannot see the synchronization inside Debian's libraries.
+# It also adds members to protobuf's map fields, so Debian's library crashes in the reflection that
+# the single-threaded LiveKitTest uses.
 sanitize: export TSAN_OPTIONS := ignore_noninstrumented_modules=1:suppressions=$(CURDIR)/tests/tsan.supp
 sanitize:
 	tools/install-packages sdk build
@@ -89,7 +91,7 @@ sanitize:
 	cmake --preset tsan --log-level=WARNING
 	cmake --build build/tsan -j $(JOBS) --target unit_tests sdk_test
 	GTEST_FILTER='-*Thousands*' ctest --test-dir build/tsan -j $(JOBS) --output-on-failure \
-	  --no-tests=error -R '^unit\.|^sdk' -E '^unit\.(client|sim_scripted)'
+	  --no-tests=error -R '^unit\.|^sdk' -E '^unit\.(client|sim_scripted)|/LiveKitTest\.'
 
 model:
 	tools/install-packages model

@@ -52,8 +52,10 @@ void ConfigFollower::poll_directory(TimePoint now) {
   const cluster::ClusterConfig& current =
       downloads_.empty() ? *running_config : downloads_.back().config;
   const std::vector<SocketAddress> nodes = list_config_nodes(current);
-  const SocketAddress& node =
-      nodes[random_.draw_below(has_poll_failed_ ? nodes.size() : current.directory.replica_count)];
+  // A random draw could select a dead node any number of times in a row.
+  poll_index_ = has_poll_failed_ ? (poll_index_ + 1) % nodes.size()
+                                 : random_.draw_below(current.directory.replica_count);
+  const SocketAddress& node = nodes[poll_index_];
   poll_time_ = now + kPollInterval;
   has_poll_failed_ = false;
   try {

@@ -38,6 +38,7 @@ class ConfigFollower {
   std::deque<Download> downloads_;
   TimePoint poll_time_;
   bool has_poll_failed_ = false;
+  size_t poll_index_ = 0;
   std::string logged_refusal_;
   // kNever while the node runs the newest released file.
   TimePoint reload_time_ = kNever;

@@ -117,7 +117,7 @@ def test_apply_keeps_other_changes_and_reports_the_nodes_that_it_missed(cluster)
     problems = cluster.run_json(*arguments, exit_code=6)["problems"]
     assert problems.pop(directory_names[0]).startswith("unreachable")
     assert problems.pop("site-0-gateway-1").startswith("unreachable")
-    assert problems.keys() == {"new", *cluster.read_nodes("relay")}
+    assert problems.keys() == {"new", *cluster.read_nodes("relay")}, problems
     assert all("needs a restart" in problem for problem in problems.values())
 
     # Only the directory's registers have the changes afterwards, and one disk is lost.
