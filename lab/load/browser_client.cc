@@ -194,7 +194,12 @@ void BrowserClient::leave_source(uint32_t source_participant) {
 
 void BrowserClient::join_source(uint32_t source_participant) {
   left_sources_.erase(source_participant);
-  if (current_stay_) current_stay_->change_source(RequestKind::kSourceJoin, source_participant);
+  if (current_stay_) {
+    current_stay_->change_source(RequestKind::kSourceJoin, source_participant);
+  } else {
+    // It ends the leave that an earlier join attempt has recorded.
+    record_new_request(RequestKind::kSourceJoin, source_participant);
+  }
 }
 
 void BrowserClient::set_gateway(EndpointIndex gateway) {
