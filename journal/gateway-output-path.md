@@ -30,7 +30,7 @@ input hold. Each lever was switched off in a scratch build.
 | Now | 138 | **8.5**, **10.7**, **6.7** |
 
 A bold trial overloaded the core, shed video and lost 11 to 50%. **These trials do not resolve the gain of padding or of the gate**: both are within the spread, and the prototype's were 0.2 and 0.5 µs.
-On a busy Xeon VM, the commit with references, AES-GCM, padding and the hold had 13.8 and 18.7 µs with 24 browsers, against the baseline's 25. Prefetching gave 7.8, 8.1 and 8.4 µs against 8.0, 8.5 and 7.8, which shows
+References and the new SRTP landed together with the hold, and were not measured alone. On a busy Xeon VM, prefetching gave 7.8, 8.1 and 8.4 µs against 8.0, 8.5 and 7.8, which shows
 nothing either. Only profiles show the last two: `trim_history` and `select_format` fell from 5% of the thread's time to 1.2%, and the congestion controller takes 0.6%.
 
 That Xeon later needed 5.6 to 5.8 µs with 90 browsers. Its profile: kernel 42%, `webrtc` and `rtp` 23%, `client` 11%, `gateway` 8%, libc 5%, AES-GCM 4%. No function of ours had over 1.5%.
