@@ -35,6 +35,30 @@ nothing either. Only profiles show the last two: `trim_history` and `select_form
 
 That Xeon later needed 5.6 to 5.8 µs with 90 browsers. Its profile: kernel 42%, `webrtc` and `rtp` 23%, `client` 11%, `gateway` 8%, libc 5%, AES-GCM 4%. No function of ours had over 1.5%.
 
+## Against the WebRTC baseline
+
+`8f53a7b39c59` against `b4eee4226ebb`, on an idle EPYC VM, in three alternated rounds of `listcast-bench trial --duration 2`. A trial passes with at most 0.1% loss and 10 ms at p99.
+
+| Forwarder | Browsers | µs per delivered packet | p99, ms | Passed | KiB per browser |
+|---|---|---|---|---|---|
+| Baseline, `gateway-and-relay` | 30 | 21.3, 20.8, 21.9 | 6.4, 7.8, 8.8 | 3 | 591 |
+| Now | 78 | 7.9, 6.8, 7.8 | 5.7, 5.5, 5.7 | 3 | 283 |
+| Now | 102 | 7.3, 7.2, 6.6 | 6.6, 6.1, 5.8 | 3 | 275 |
+| Baseline, `gateway-per-member` on six cores | 90 | 19.0, 18.8, 19.0 | 10.01, 10.0, 9.96 | 2 | 746 |
+| Now | 90 | 14.5, 14.3, 13.9 | 8.6, 8.6, 8.7 | 3 | **798** |
+| Now | 240 | 12.7, 12.4, 12.6 | 10.9, 10.4, 10.6 | 0 | 665 |
+
+One core thus carries at least 3.1 to 3.5 times the [baseline's](baseline.md#webrtc-baseline) 33 and 29, where the goal is 5 times, and a packet costs 7.2 µs against the goal's 5.5. Loads between 102 and 138 were not tried.
+With one browser per call and gateway, the capacity lies between 15 and 40 per core, so the goal of 2.1 times is not shown, and memory per browser has grown by 7%.
+
+| 8 cores, one trial each | 576 browsers | 720 | 864 |
+|---|---|---|---|
+| One gateway | 7.9 µs, p99 5.9 ms | 7.8 µs, 6.4 ms | 7.7 µs, 51 ms, 1.1% loss |
+| 8 gateways | 7.9 µs, p99 5.9 ms | 7.9 µs, 26 ms | 7.6 µs, 12.6 ms |
+
+`reference-webrtc.json` now fits 32 cores: seeds 1 to 3 were valid and passed every check. `participants_per_server_core` was 81.0, 84.5 and 85.4. That is 2.3 times the baseline's 36.0, which was not run again, and the goal
+is 2.5 times. Added delay was 11.1, 8.5 and 8.1 ms at p99, and the longest gap after the gateway's failure 888, 869 and 965 ms. The load generator used 4.2 to 4.6 cores.
+
 ## Real browsers
 
 `tests/e2e/measure_call_quality.py` on the same EPYC VM: two senders of 1.5 Mbit/s, speech, and links of 15 ms. Each cell is the median of three runs of 25 s, before / after. No run had a freeze.

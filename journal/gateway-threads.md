@@ -33,3 +33,6 @@ ThreadSanitizer reported nothing in the gateway's and LiveKit's end-to-end tests
 
 **Limits.** A call never moves, so a thread can be full while others have room. One HTTP thread serves all WebSockets. It takes 3 to 4% of the time that the media threads take, so
 it would saturate near 30 busy cores (extrapolated).
+
+**On 8 cores**, one gateway passed with 720 browsers and failed with 864, at the CPU time per packet of 8 separate gateways
+([one trial per load](gateway-output-path.md#against-the-webrtc-baseline)).
