@@ -186,6 +186,8 @@ void GatewayConnection::send_offer() {
       section_kinds_.push_back(track.kind);
       section_tracks_.emplace_back();
     }
+    // A late answer may have restarted the receiver of the section's previous track.
+    if (!section_tracks_[index]) media.stop_receiver(PeerConnection::get_receive_mid(index));
     section_tracks_[index] = track;
     subscriptions.push_back({{"mid", PeerConnection::get_receive_mid(index)},
                              {"member_id", track.member_id},

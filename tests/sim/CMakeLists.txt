@@ -67,8 +67,8 @@ foreach(seed 1202 1275 123 257 253)
   add_test(NAME sim.gateways.seed_${seed} COMMAND listcast-sim --gateways --seed ${seed})
 endforeach()
 # A sender's first packets reach an SDK member before the roster that names it; a whole call moves;
-# a browser subscribes again between two join attempts.
-foreach(seed 785 5151 35867)
+# a browser subscribes again between two join attempts; it reuses a section after a late answer.
+foreach(seed 785 5151 35867 37376 39945)
   add_test(NAME sim.gateways.seed_${seed} COMMAND listcast-sim --gateways --seed ${seed})
 endforeach()
 # Known issues (README.md): a gateway that is cut off stops media for over 1 s, and rare
