@@ -37,3 +37,13 @@ processes withdraws some verdicts on the links of a failed gateway.
 | P5: gaps of 1.1 to 3.8 s | 19 of 84 with gateway faults | Mostly a gateway that is cut from its relays and still answers its browsers |
 
 None failed P1 to P4.
+
+## What 10,000 seeds found after the redesign
+
+| Failure | Cause |
+|---|---|
+| P4: a repeated keyframe when a whole call moves (1 of 300) | The product; see `bug-repeated-audio-after-a-move.md` |
+| P4: invalid first packets at an SDK member (2 of 400) | The lab told browsers by the roster, which a joiner's first packets can precede. It now uses the identity. |
+| P3: deliveries after a source leave (1) | The lab's browser did not record a source join between two join attempts. |
+| P4: another member's audio on a reused section (2) | A late answer restarted the section's old receiver in the lab's browser. By reading, the page is not affected: it creates a receiver per track. |
+| P7 on an uplink beside a NAT rebinding (2); P5 (29); gaps during a directory fault (3); P2 (1) | Open. The one traced directory case was a source join at a gateway that lacked the directory. |
