@@ -35,3 +35,5 @@ sheds video. Audio resumes within 0.25 s.
 
 Neither change was kept. The first fails `NothingMovesWhenEveryRelayIsOverloaded`, with 13 moves instead of 10. The second shortened the worst gap of `full-site.json` in five of twelve seeds and
 lengthened it in one, and made `hot-relay.json` exceed 1 s. A simulated relay has a fixed cost per datagram, whereas a real one batches more as it fills, so the simulation is the harder case.
+
+**Correction.** The simulated gaps of 3.5 to 4.5 s after a failure at 80% load came from a run that ended 5 s after the fault. With the original 10 s, which is restored, one video stops for 9.4 s and has not returned when the run ends.

@@ -22,7 +22,7 @@ endforeach()
 add_test(NAME sim.seed_930719 COMMAND listcast-sim --seed 930719)
 add_test(NAME sim.seed_930669 COMMAND listcast-sim --seed 930669)
 # MTU probes, jitter, random loss, a false fall and the end of a fallback have exceeded an uplink.
-foreach(seed 5388 11384 6018690 6022103 6031515 6032252)
+foreach(seed 5388 11384 6018690 6022103 6031515 6032252 11030421)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})
 endforeach()
 # Excess traffic, video gaps, late loss and a second move have failed these seeds.
@@ -40,7 +40,7 @@ foreach(seed 1852 2853 1204151 1204403)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})
 endforeach()
 # Loss or a relay's failure has stopped a video for over 1 s.
-foreach(seed 799 3006274 6011706)
+foreach(seed 799 3006274 6011706 11024829)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})
 endforeach()
 # A full home link drops nothing, but delays video in the relay's queue, or is silent for a second.
@@ -79,11 +79,11 @@ foreach(seed promise IN ZIP_LISTS failing_seeds failed_promises)
   add_test(NAME sim.gateways.seed_${seed}
     COMMAND listcast-sim --gateways --seed ${seed} --expect-failure ${promise})
 endforeach()
-# Only those issues may fail a seed, and at most two.
+# Only those issues may fail a seed, and at most two. Of the directory faults, only seed 183.
 add_test(NAME sim.gateways.batch COMMAND listcast-sim --gateways --count 200)
 set_tests_properties(sim.gateways.batch PROPERTIES
   PASS_REGULAR_EXPRESSION "\n[0-2] of 200 seeds"
-  FAIL_REGULAR_EXPRESSION "\\): [^P]|\\): P[^58]|\\): P8 refused|(relay_faults|link_loss)\\): |measured in only")
+  FAIL_REGULAR_EXPRESSION "\\): [^P]|\\): P[^58]|\\): P8 refused|([^1]..|.[^8].|..[^3]) \\(directory_faults\\): |(relay_faults|link_loss)\\): |measured in only")
 add_test(NAME sim.gateways.replay COMMAND listcast-sim --gateways --seed 2 --count 8 --check-replay)
 
 # Each planted bug must make some seed fail with the promise that it breaks.

@@ -331,16 +331,6 @@ TEST_P(LocalDeliveryTest, RandomMovesFiltersAndLossKeepOrderUniquenessAndLeaves)
   }
   for (Host& host : hosts_) host.loss_ratio = 0;
   run_call(2s);
-  // The video between two hosts returns once rate control has lifted its limits.
-  const auto is_limited = [](const Browser& browser) {
-    const ClientStatistics statistics = browser.get_core().get_statistics();
-    return std::min(statistics.uplink_estimate_bps.value_or(UINT64_MAX),
-                    statistics.downlink_estimate_bps.value_or(UINT64_MAX)) < 3e6;
-  };
-  for (int second = 0; second < 10 && std::ranges::any_of(browsers_, is_limited); ++second) {
-    run_call(1s);
-  }
-  run_call(500ms);
   expect_complete_flows();
 }
 
