@@ -4,6 +4,6 @@
 
 **Cause.** A client without media checks its standbys every 10 s, so it has replaced neither when its primary fails.
 
-**Not tried.** A check every 2.5 s would add about 0.6 datagrams per second to each idle client, which is [over its limit already](../README.md#known-issues).
+**Not tried.** A check every 2.5 s would add about 0.6 datagrams per second to each idle client, which is [over its limit already](../docs/known-issues.md).
 
 **Test.** `FirstSpeechArrivesSoonAfterThreeFailuresOfAnIdleListenersRelays` is expected to fail, with a gap of 2.1 s.

@@ -29,7 +29,7 @@ endforeach()
 foreach(seed 6008352 6013214 6030894 7005576 7023803 7031182 7060523 7096146)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})
 endforeach()
-# Known issues (README.md).
+# Known issues (docs/known-issues.md).
 set(failing_seeds 16010165 16009302 12002604 13007342 13021546 13021892 13001913)
 set(failed_promises P7 C5 C5 Q5 Q5 Q5 P2)
 foreach(seed promise IN ZIP_LISTS failing_seeds failed_promises)
@@ -71,7 +71,7 @@ endforeach()
 foreach(seed 785 5151 35867 37376 39945)
   add_test(NAME sim.gateways.seed_${seed} COMMAND listcast-sim --gateways --seed ${seed})
 endforeach()
-# Known issues (README.md): a gateway that is cut off stops media for over 1 s, and rare
+# Known issues (docs/known-issues.md): a gateway that is cut off stops media for over 1 s, and rare
 # late changes and false verdicts.
 set(failing_seeds 892 20370 183 34121 31801 31039)
 set(failed_promises P5 P5 P8 P2 P7 P7)

@@ -1,4 +1,4 @@
-// Marks a GoogleTest case as the demonstration of an open bug (README.md, "Known issues").
+// Marks a GoogleTest case as the demonstration of an open bug (docs/known-issues.md).
 #pragma once
 
 #include <gtest/gtest-spi.h>
@@ -20,7 +20,7 @@ inline void expect_known_issue(const std::function<void()>& check) {
   for (int index = 0; index < results.size(); ++index)
     failure_count += results.GetTestPartResult(index).failed() ? 1 : 0;
   EXPECT_GT(failure_count, 0)
-      << "The known issue no longer shows: remove expect_known_issue and its line in README.md";
+      << "The known issue no longer shows: remove expect_known_issue and its known-issues row";
 }
 
 }  // namespace listcast::testing

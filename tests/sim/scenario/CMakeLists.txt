@@ -26,7 +26,7 @@ set_tests_properties(scenario.webrtc-faults PROPERTIES LABELS scenario)
 # These faults nearly stop home links.
 listcast_add_scenario_test(shared-link-faults EXCLUDE P5 "C5 offered")
 listcast_add_scenario_test(stability/link-stall EXCLUDE P5 "P8 99.9%")
-# A known issue (README.md): the first check must fail, and no other one.
+# A known issue (docs/known-issues.md): the first check must fail, and no other one.
 set_tests_properties(scenario.stability.link-stall PROPERTIES
   PASS_REGULAR_EXPRESSION "\"valid\":true,\"checks\":.{[^}]*\"status\":\"fail\""
   FAIL_REGULAR_EXPRESSION "},{[^}]*\"status\":\"[^p]|: FAIL")
@@ -37,26 +37,26 @@ listcast_add_scenario_test(relays/large-datagrams EXCLUDE P5)
 # A history does not record the CPU cap of --relay-speed as a fault.
 listcast_add_scenario_test(relays/hot-relay --call-count 40 --relay-speed 0.2 EXCLUDE P7 "P8 99.9%")
 listcast_add_scenario_test(relays/full-site --call-count 32 --relay-speed 0.2 EXCLUDE P7 "P8 99.9%")
-# A known issue (README.md): the independent check of P5 must fail by under 0.1 s, and no other check.
+# A known issue (docs/known-issues.md): the independent check of P5 must fail by under 0.1 s, and no other check.
 set_tests_properties(scenario.relays.full-site PROPERTIES
   PASS_REGULAR_EXPRESSION "P5 delivery resumes in 1 s: FAIL, 7 of[^\n]*\n *video [^\n]*: 1\\.0"
   FAIL_REGULAR_EXPRESSION "(C[0-9]|P[1-46-9]) [^:]*: FAIL|\"status\":\"[^p]|\"valid\":false")
 listcast_add_scenario_test(relays/all-overloaded --call-count 9 --relay-speed 0.06
   EXCLUDE P5 P7 "P8 99.9%")
-# A known issue (README.md): the first check must fail, and no other one.
+# A known issue (docs/known-issues.md): the first check must fail, and no other one.
 add_test(NAME scenario.relays.failure-at-80-percent COMMAND listcast-sim --call-count 80
   --relay-speed 0.2 --scenario ${PROJECT_SOURCE_DIR}/scenarios/relays/failure-at-80-percent.json)
 set_tests_properties(scenario.relays.failure-at-80-percent PROPERTIES LABELS scenario
   PASS_REGULAR_EXPRESSION "\"valid\":true,\"checks\":.{[^}]*\"status\":\"fail\""
   FAIL_REGULAR_EXPRESSION "},{[^}]*\"status\":\"[^p]")
-# A known issue (README.md): the check of the video fails in most seeds.
+# A known issue (docs/known-issues.md): the check of the video fails in most seeds.
 add_test(NAME scenario.relays.distant-overload COMMAND sh -c
   [[for seed in $(seq 10); do "$0" --scenario "$1" --relay-speed 0.016 --seed $seed || break; done]]
   $<TARGET_FILE:listcast-sim> ${PROJECT_SOURCE_DIR}/scenarios/relays/distant-overload.json)
 set_tests_properties(scenario.relays.distant-overload PROPERTIES LABELS scenario
   PASS_REGULAR_EXPRESSION "\"valid\":true,\"checks\":.{[^}]*\"status\":\"fail\"")
 listcast_add_scenario_test(relays/all-throttled)
-# A known issue (README.md): with downlinks of 10 Mbps, only the check of the recovery must fail.
+# A known issue (docs/known-issues.md): with downlinks of 10 Mbps, only the check of the recovery must fail.
 set(throttled_file ${PROJECT_SOURCE_DIR}/scenarios/relays/all-throttled.json)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${throttled_file})
 file(READ ${throttled_file} scenario_text)
@@ -69,7 +69,7 @@ set_tests_properties(scenario.relays.all-throttled.narrow-downlinks PROPERTIES L
 listcast_add_scenario_test(attribution/hidden-loss)
 listcast_add_scenario_test(attribution/small-losses)
 listcast_add_scenario_test(attribution/many-faults)
-# A known issue (README.md): P5 must fail, and no other check.
+# A known issue (docs/known-issues.md): P5 must fail, and no other check.
 listcast_add_scenario_test(attribution/no-blame --group video --call-count 8)
 set_tests_properties(scenario.attribution.no-blame PROPERTIES
   PASS_REGULAR_EXPRESSION "P5 delivery resumes in 1 s: FAIL"
@@ -97,11 +97,11 @@ foreach(home_link_file IN LISTS home_link_files)
   # C4 covers the loss of one site, not of all relays. Each file has its own window for C5's load.
   listcast_add_scenario_test(home-links/${stem} EXCLUDE C4 "C5 offered")
 endforeach()
-# A known issue (README.md): the first check must fail, and no other one.
+# A known issue (docs/known-issues.md): the first check must fail, and no other one.
 set_tests_properties(scenario.home-links.mixed-call PROPERTIES
   PASS_REGULAR_EXPRESSION "\"valid\":true,\"checks\":.{[^}]*\"status\":\"fail\""
   FAIL_REGULAR_EXPRESSION "},{[^}]*\"status\":\"[^p]")
-# A known issue (README.md): the independent check of P5 must fail for one flow, and no other check.
+# A known issue (docs/known-issues.md): the independent check of P5 must fail for one flow, and no other check.
 set_tests_properties(scenario.home-links.random-loss PROPERTIES
   PASS_REGULAR_EXPRESSION "P5 delivery resumes in 1 s: FAIL, 1 of"
   FAIL_REGULAR_EXPRESSION "(C[0-9]|P[1-46-9]) [^:]*: FAIL|\"status\":\"[^p]|\"valid\":false")

@@ -1,4 +1,4 @@
-// The open issues of failover and rate control (README.md, "Known issues").
+// The open issues of failover and rate control (docs/known-issues.md).
 #include "tests/support/known_issue.h"
 
 #include "tests/unit/client/call_fixture.h"
