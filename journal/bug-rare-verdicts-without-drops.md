@@ -35,3 +35,25 @@ A link's counters are the sum of its sessions, and a session's gaps settle only 
 
 Settled gaps are now taken from the abandoned ones first, and loss goes into a bucket that leaves the window within 15 s of the drop. Putting all loss into the bucket of its
 drop was rejected without a trial: the newest second would never show loss, and link avoidance reads short sums. `LossLeavesTheWindowWithin15SecondsHoweverLateItSettles` fails without the fix.
+
+## A reordered datagram dated the drops of an old partition (seed 16010165)
+
+A downlink had a `loss` verdict for 2 datagrams, 20.1 s after their drop. A trace of the meter's samples showed the cause. The relay had sent the two into a partition, and nothing more for 8 s.
+The client's next report missed three datagrams, of which the third was only reordered. Gaps are dated by the earliest time at which the last can have been sent, so three gaps got the
+current date, and kept it when the third was filled.
+
+A range of gaps now keeps the date of each smaller number of gaps, and takes it when gaps are filled. No loss is discarded, so P6 is unaffected. One range per sample of send times was rejected
+without a trial: it would split the periods of ordinary loss, and fill the log that abandons gaps. `sim.seed_16010165` fails without the fix.
+
+## A delayed packet after a NAT rebinding (gateway seeds 31801 and 31039)
+
+A gateway discards what comes from a new address until an ICE check proves it, and then restarted the arrival log with the *next packet*. That was a packet from the old address, delayed by 294 ms in one seed
+and read late by a paused gateway in the other, so the discarded ones became a gap again.
+
+| Option | Assessment |
+|---|---|
+| Restart whenever the route of a packet changes | A reordered packet from the *new* address opens the same gap. |
+| Count nothing for 500 ms | The gap opens with the next packet, which a paused or muted browser sends later. |
+| **Count a gap only if the packet before it arrived 500 ms or more after the new route** | Covers both. It ignores half a second of loss per new route, and a connection's first routes cost nothing. |
+
+`DelayedPacketAfterARestartOpensNoGap` and both seeds fail without the fix.

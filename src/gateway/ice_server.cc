@@ -39,7 +39,7 @@ void IceServer::Session::send_batch(ByteView batch, size_t datagram_size) {
 bool IceServer::Session::handle_check(TimePoint now, const IceRoute& route) {
   if (std::erase(routes_, route) == 0) {
     if (!server_.host_.add_route(route)) return false;
-    handler_.handle_new_route();
+    if (has_authentic_datagram_) handler_.handle_new_route(now);
   }
   receive_time_ = now;
   if (routes_.size() == kMaxRouteCount) remove_route(routes_.front());

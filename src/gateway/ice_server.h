@@ -21,7 +21,8 @@ class IceServer {
       virtual ~Handler() = default;
       // Returns whether the datagram is authentic. It must not destroy a session.
       virtual bool handle_datagram(TimePoint now, TimePoint arrival_time, ByteView datagram) = 0;
-      virtual void handle_new_route() {}
+      // The browser has proved another route after its first authentic datagram.
+      virtual void handle_new_route(TimePoint /*arrival_time*/) {}
     };
 
     Session(TimePoint now, IceServer& server, Random& random, Handler& handler);

@@ -56,7 +56,9 @@ class MediaConnection final : private IceServer::Session::Handler {
 
  private:
   bool handle_datagram(TimePoint now, TimePoint arrival_time, ByteView datagram) override;
-  void handle_new_route() override { connection_.handle_new_route(); }
+  void handle_new_route(TimePoint arrival_time) override {
+    connection_.handle_new_route(arrival_time);
+  }
   void handle_dtls_result(TimePoint now, const DtlsServer::Result& result);
   // Runs `job` on the worker, after the earlier offers. It returns what answers the offer.
   void post_negotiation_job(JobQueue::Job job);

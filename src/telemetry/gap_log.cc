@@ -29,6 +29,12 @@ uint64_t GapLog::count_new_gaps(const Gaps& gaps) {
       gaps.settled_count + gaps.unsettled_count - abandoned_count_ - settling_abandoned_count_;
   // A datagram is seldom overtaken for long, so the filled gaps are taken to be the newest.
   for (Range& range : ranges_) {
+    const uint64_t open_count = range.discarded_count + range.gap_count;
+    if (remaining_count > 0 && remaining_count < open_count) {
+      range.drop_time = range.earlier_drop_times.find_time(remaining_count, range.drop_time);
+      range.period = {std::min(range.period.start, range.drop_time - kSampleInterval),
+                      std::min(range.period.end, range.drop_time)};
+    }
     for (uint64_t* count : {&range.discarded_count, &range.gap_count}) {
       *count = std::min(*count, remaining_count);
       remaining_count -= *count;
@@ -84,6 +90,14 @@ TimePoint SendTimeLog::find_time(uint64_t sent_count, TimePoint fallback) const 
   const auto sample = std::ranges::find_if(
       samples_, [&](const auto& candidate) { return candidate.second >= sent_count; });
   return sample != samples_.end() ? sample->first : fallback;
+}
+
+SendTimeLog SendTimeLog::copy_range(uint64_t begin, uint64_t count) const {
+  SendTimeLog log;
+  for (const auto& [time, sent_count] : samples_) {
+    if (sent_count > begin && sent_count < begin + count) log.add_sample(time, sent_count - begin);
+  }
+  return log;
 }
 
 void SendTimeLog::remove_reported_samples(uint64_t expected_count) {

@@ -18,6 +18,22 @@ struct LinkLoss : RawLoss {
   LossWindow residual;  // Records
 };
 
+// When the datagrams that the peer has not reported yet were sent.
+class SendTimeLog {
+ public:
+  // The datagrams below counter `sent_count` were sent by `time`.
+  void add_sample(TimePoint time, uint64_t sent_count);
+  // Returns the time of the first sample that included `sent_count` datagrams, or else `fallback`.
+  TimePoint find_time(uint64_t sent_count, TimePoint fallback) const;
+  // Returns the samples that end within the `count` datagrams from counter `begin`, with their
+  // counts relative to it.
+  SendTimeLog copy_range(uint64_t begin, uint64_t count) const;
+  void remove_reported_samples(uint64_t expected_count);
+
+ private:
+  std::vector<std::pair<TimePoint, uint64_t>> samples_;
+};
+
 // A gap counts as loss only when it settles, which can be many seconds after it opened. Gaps settle
 // in the order of their counters, so the log keeps the open ones in that order, with their dates.
 class GapLog {
@@ -32,6 +48,9 @@ class GapLog {
     // The gaps that have not settled: those that will count as loss, and those that will not.
     uint64_t gap_count = 0;
     uint64_t discarded_count = 0;
+    // The earlier `drop_time` of each smaller number of gaps, for when reordered datagrams fill
+    // some.
+    SendTimeLog earlier_drop_times;
   };
 
   // Takes all of a sample's gaps, and returns how many are new. It forgets those that were filled.
@@ -50,19 +69,6 @@ class GapLog {
   uint64_t abandoned_count_ = 0;
   // Those of them that the current sample settles. They have no date, and are no loss.
   uint64_t settling_abandoned_count_ = 0;
-};
-
-// When the datagrams that the peer has not reported yet were sent.
-class SendTimeLog {
- public:
-  // The datagrams below counter `sent_count` were sent by `time`.
-  void add_sample(TimePoint time, uint64_t sent_count);
-  // Returns the time of the first sample that included `sent_count` datagrams, or else `fallback`.
-  TimePoint find_time(uint64_t sent_count, TimePoint fallback) const;
-  void remove_reported_samples(uint64_t expected_count);
-
- private:
-  std::vector<std::pair<TimePoint, uint64_t>> samples_;
 };
 
 }  // namespace listcast::telemetry

@@ -118,12 +118,14 @@ GapLog::Range LinkMeter::date_outbound_gaps(TimePoint time, const link::SessionS
       outbound_.gaps.count_new_gaps(count_gaps(previous.outbound, current.outbound));
   const TimePoint last_time = send_times_.find_time(begin + gap_count, time);
   const TimePoint first_time = send_times_.find_time(subtract_saturating(end, gap_count), time);
+  SendTimeLog earlier_drop_times = send_times_.copy_range(begin, gap_count);
   send_times_.remove_reported_samples(end);
   const uint64_t idle_count = std::min(gap_count, subtract_saturating(idle_sent_count_, begin));
   return {.period = {std::min(first_time, last_time) - kSampleInterval, last_time},
           .drop_time = last_time,
           .gap_count = gap_count - idle_count,
-          .discarded_count = idle_count};
+          .discarded_count = idle_count,
+          .earlier_drop_times = std::move(earlier_drop_times)};
 }
 
 LossCount LinkMeter::get_send_loss(TimePoint now) const {

@@ -14,7 +14,8 @@ void ArrivalLog::add_packet(TimePoint arrival_time, uint16_t transport_sequence)
     index = report_index_ = counted_index_ = 0;
   }
   last_arrival_time_ = arrival_time;
-  if (std::cmp_less(index, counted_index_)) loss_.add_late_arrival(transport_sequence);
+  if (std::cmp_less(index, counted_index_) || arrival_time < counting_start_time_)
+    loss_.add_late_arrival(transport_sequence);
   if (index < 0) return;
   if (index >= std::ssize(times_)) times_.resize(index + 1, kMissing);
   if (times_[index] != kMissing) return;
@@ -29,7 +30,9 @@ rtp::TransportFeedback ArrivalLog::take_feedback() {
   for (size_t index = report_index_; index < times_.size(); ++index) {
     const bool is_missing = times_[index] == kMissing;
     feedback.arrival_times.push_back(is_missing ? std::nullopt : std::optional(times_[index]));
-    if (index >= counted_index_)
+    if (index < counted_index_) continue;
+    if (!is_missing) counted_arrival_time_ = TimePoint(times_[index]);
+    if (counted_arrival_time_ >= counting_start_time_)
       loss_.add_result(last_arrival_time_, base_sequence_ + index, is_missing);
   }
   // Only a missing packet can make a feedback start earlier.

@@ -14,8 +14,13 @@ class ArrivalLog {
   // If the packet has been reported as missing, the next feedback starts with it, as a browser's
   // does.
   void add_packet(TimePoint arrival_time, uint16_t transport_sequence);
-  // The next packet starts the log again, so those before it are neither reported nor counted.
-  void restart_log() { has_started_ = false; }
+  // The sender has proved a new address at `arrival_time`, and its earlier packets from there were
+  // discarded. The next packet starts the log again, so those before it are not reported. That
+  // packet can be a reordered or delayed one, so gaps count only after the reorder allowance.
+  void restart_log(TimePoint arrival_time) {
+    has_started_ = false;
+    counting_start_time_ = arrival_time + LossCounter::kReorderAllowance;
+  }
   bool is_empty() const { return report_index_ == times_.size(); }
   bool is_half_full() const { return times_.size() - counted_index_ >= kMaxPacketCount / 2; }
   rtp::TransportFeedback take_feedback();
@@ -34,6 +39,9 @@ class ArrivalLog {
   uint8_t feedback_count_ = 0;
   bool has_started_ = false;
   TimePoint last_arrival_time_;
+  // A gap counts if the packet before it has arrived since the first. The second is that packet's.
+  TimePoint counting_start_time_ = TimePoint::min();
+  TimePoint counted_arrival_time_;
   LossCounter loss_;
 };
 

@@ -6,8 +6,6 @@
 namespace listcast::webrtc {
 namespace {
 
-// Far above the reordering of real paths, and short against the time to attribute loss.
-constexpr Duration kReorderAllowance = 500ms;
 constexpr size_t kMaxMissingCount = 4096;
 constexpr double kAveragingCount = 1000;
 // Until it has applied the answer, Firefox can accept a new stream's first packets and discard the

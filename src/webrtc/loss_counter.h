@@ -13,6 +13,9 @@ namespace listcast::webrtc {
 // once it can no longer be a reordered one.
 class LossCounter {
  public:
+  // Far above the reordering of real paths, and short against the time to attribute loss.
+  static constexpr Duration kReorderAllowance = 500ms;
+
   // Takes the first result of each packet, in the order of `sequence`. A browser also misses the
   // packets of a stream that it has not negotiated, so `ssrc` counts from its first arrival.
   void add_result(TimePoint now, uint16_t sequence, bool is_missing, uint32_t ssrc = 0);

@@ -106,7 +106,7 @@ class PeerConnection {
   void announce_uplink_loss(double loss_ratio);
   // The browser has proved a new address. Its uplink has not lost the packets that came from there
   // before, which the gateway had to discard.
-  void handle_new_route() { arrivals_.restart_log(); }
+  void handle_new_route(TimePoint arrival_time) { arrivals_.restart_log(arrival_time); }
   const LossCount& get_uplink_loss() const { return arrivals_.get_loss(); }
 
   // Both ignore a source without a subscription. A packet leaves with handle_timeout.

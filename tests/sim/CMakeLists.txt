@@ -29,9 +29,11 @@ endforeach()
 foreach(seed 6008352 6013214 6030894 7005576 7023803 7031182 7060523 7096146)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})
 endforeach()
+# A reordered datagram is reported as missing together with those of an old partition.
+add_test(NAME sim.seed_16010165 COMMAND listcast-sim --seed 16010165)
 # Known issues (docs/known-issues.md).
-set(failing_seeds 16010165 16009302 12002604 13007342 13021546 13021892 13001913)
-set(failed_promises P7 C5 C5 Q5 Q5 Q5 P2)
+set(failing_seeds 16009302 12002604 13007342 13021546 13021892 13001913)
+set(failed_promises C5 C5 Q5 Q5 Q5 P2)
 foreach(seed promise IN ZIP_LISTS failing_seeds failed_promises)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed} --expect-failure ${promise})
 endforeach()
@@ -63,7 +65,7 @@ foreach(seed 1240346 3002046 3001317 1240620 3002562 3006388)
 endforeach()
 add_test(NAME sim.replay COMMAND listcast-sim --seed 1000 --count 12 --check-replay)
 # A browser's NAT rebinds; its downlink reorders; its receive buffer overflows in a pause.
-foreach(seed 1202 1275 123 257 253)
+foreach(seed 1202 1275 31801 31039 123 257 253)
   add_test(NAME sim.gateways.seed_${seed} COMMAND listcast-sim --gateways --seed ${seed})
 endforeach()
 # A sender's first packets reach an SDK member before the roster that names it; a whole call moves;
@@ -72,9 +74,9 @@ foreach(seed 785 5151 35867 37376 39945)
   add_test(NAME sim.gateways.seed_${seed} COMMAND listcast-sim --gateways --seed ${seed})
 endforeach()
 # Known issues (docs/known-issues.md): a gateway that is cut off stops media for over 1 s, and rare
-# late changes and false verdicts.
-set(failing_seeds 892 20370 183 34121 31801 31039)
-set(failed_promises P5 P5 P8 P2 P7 P7)
+# late changes.
+set(failing_seeds 892 20370 183 34121)
+set(failed_promises P5 P5 P8 P2)
 foreach(seed promise IN ZIP_LISTS failing_seeds failed_promises)
   add_test(NAME sim.gateways.seed_${seed}
     COMMAND listcast-sim --gateways --seed ${seed} --expect-failure ${promise})

@@ -46,11 +46,28 @@ TEST(LossCounterTest, RestartedLogCountsOnlyLaterGaps) {
   ArrivalLog log;
   TimePoint now{1s};
   for (uint16_t sequence = 0; sequence < 100; ++sequence, now += 20ms) {
-    if (sequence == 40) log.restart_log();
-    if ((sequence < 10 || sequence >= 40) && sequence != 50) log.add_packet(now, sequence);
+    if (sequence == 40) log.restart_log(now);
+    if ((sequence < 10 || sequence >= 40) && sequence != 67) log.add_packet(now, sequence);
     log.take_feedback();
   }
   EXPECT_EQ(log.get_loss().lost_count, 1);
+}
+
+// Packets 10 to 39 came from an unproved address, and packets 7 and 9 were delayed.
+TEST(LossCounterTest, DelayedPacketAfterARestartOpensNoGap) {
+  ArrivalLog log;
+  TimePoint now{1s};
+  for (uint16_t sequence : {5, 6, 8}) log.add_packet(now, sequence);
+  log.take_feedback();
+  log.restart_log(now);
+  for (uint16_t sequence : {7, 9}) log.add_packet(now + 100ms, sequence);
+  now += 2s;
+  for (uint16_t sequence = 40; sequence < 100; ++sequence, now += 20ms) {
+    log.add_packet(now, sequence);
+    log.take_feedback();
+  }
+  EXPECT_EQ(log.get_loss().lost_count, 0);
+  EXPECT_EQ(log.get_loss().packet_count, 64);
 }
 
 void send_audio(Downlink& downlink, TimePoint now, uint32_t ssrc) {
