@@ -57,6 +57,8 @@ class Forwarder {
   virtual std::vector<pid_t> list_pids() const = 0;
   // The relay behind a gateway.
   virtual std::optional<pid_t> get_relay_pid() const { return std::nullopt; }
+  // Returns the gateways' dropped packets by reason.
+  virtual std::map<std::string, uint64_t> read_drop_counts() const { return {}; }
   // Called for the members of each call in order.
   virtual std::unique_ptr<Transport> add_participant(TransportOptions options) = 0;
   // Called after the last add_participant. `wait_until` polls all participants while it waits.

@@ -1,6 +1,8 @@
 // Listcast gateways with their relay and directory node, and the lab's emulated browsers.
 #include <fmt/format.h>
 
+#include <regex>
+
 #include "bench/peer/local_cluster.h"
 #include "io/clock.h"
 #include "lab/browser/session.h"
@@ -104,6 +106,21 @@ class Gateways final : public Forwarder {
     return pids;
   }
   std::optional<pid_t> get_relay_pid() const override { return cluster_.get_relay_pid(); }
+
+  std::map<std::string, uint64_t> read_drop_counts() const override {
+    static const std::regex kCounter(R"re(dropped_packets_total\{reason="(\w+)"\} ([1-9]\d*))re");
+    std::map<std::string, uint64_t> counts;
+    for (const cluster::GatewayNode& node : cluster_.get_config().gateways) {
+      const std::string metrics = cluster_.create_admin_client(node.admin_address)
+                                      .send_request(admin::Method::kGet, "/metrics")
+                                      .body;
+      for (std::sregex_iterator match(metrics.begin(), metrics.end(), kCounter), end; match != end;
+           ++match) {
+        counts[(*match)[1]] += std::stoull((*match)[2]);
+      }
+    }
+    return counts;
+  }
 
   // Consecutive members of a call join through different gateways.
   std::unique_ptr<Transport> add_participant(TransportOptions options) override {

@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "admin/admin_client.h"
 #include "bench/peer/forwarder.h"
 #include "cluster/generate.h"
 #include "io/child_process.h"
@@ -23,6 +24,9 @@ class LocalCluster {
                               const cluster::NodeAddress& admin_address,
                               const std::vector<int>& cpus,
                               const std::vector<std::string>& extra_arguments = {}) const;
+  admin::AdminClient create_admin_client(const cluster::NodeAddress& address) const {
+    return {address.advertised.get_host(), address.advertised.port, cluster_.keys.admin.front()};
+  }
   std::string create_token(const TransportOptions& participant) const;
   const cluster::ClusterConfig& get_config() const { return cluster_.config; }
   pid_t get_relay_pid() const { return relay_.get_pid(); }
