@@ -181,6 +181,9 @@ class LISTCAST_EXPORT Client {
   // Empty unless the state is kJoined.
   RosterInfo get_roster() const;
   ClientStatistics get_statistics() const;
+  // After RemovalReason::kRemoved: whether the backend has removed the member or ended the call.
+  // Otherwise it has expired or the directory has lost it, and the call may continue.
+  bool is_removed_by_backend() const;
 
  private:
   std::shared_ptr<sdk::Driver> driver_;

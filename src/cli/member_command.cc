@@ -39,6 +39,14 @@ ExitCode select_exit_code(ErrorCode error) {
   }
 }
 
+const char* describe_removal(RemovalReason reason, bool is_intended) {
+  if (reason == RemovalReason::kReplaced) return "another client joined with the same identity";
+  if (reason == RemovalReason::kFailed) return "the client has failed";
+  return is_intended ? "the member was removed, or the call has ended"
+                     : "the member was removed because it expired or the directory lost it; the "
+                       "call may continue";
+}
+
 // As under nohup. A SignalReader gets ignored signals too.
 bool is_hangup_ignored() {
   struct sigaction action {};
@@ -121,10 +129,9 @@ void MemberCommand::run_member() {
   }
   member->finish_work();
   if (const std::optional<RemovalReason> reason = member->get_removal_reason()) {
-    if (*reason == RemovalReason::kRemoved && ends_with_call()) return;
-    throw CommandError(ExitCode::kFailure, *reason == RemovalReason::kReplaced
-                                               ? "another client joined with the same identity"
-                                               : "the member was removed, or the call has ended");
+    const bool is_intended = *reason == RemovalReason::kRemoved && client.is_removed_by_backend();
+    if (is_intended && ends_with_call()) return;
+    throw CommandError(ExitCode::kFailure, describe_removal(*reason, is_intended));
   }
   if (client.wait_for_request(client.leave(), kLeaveTimeout).outcome == RequestOutcome::kUnknown) {
     throw CommandError(ExitCode::kUnavailable,

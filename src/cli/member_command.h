@@ -17,7 +17,7 @@ class MemberCommand : public Command {
   // Throws std::invalid_argument for invalid options.
   virtual std::unique_ptr<bridge::LocalMember> create_member(io::EventLoop& loop,
                                                              bridge::EventHandler handle_event) = 0;
-  // Whether a removal, as at the end of the call, is a success.
+  // Whether a removal by the backend, as at the end of the call, is a success.
   virtual bool ends_with_call() const { return false; }
 
   // `own_token` replaces the token options, unless it is empty.

@@ -289,7 +289,8 @@ class RestoreCommand final : public Command {
     }
     text += keeps_members_
                 ? "The calls go on as they were then, and earlier tokens stay valid. Repeat every "
-                  "later kick and call end.\nMembers repeat their later token refreshes; one whose "
+                  "later kick, call end, mute and change of grants or metadata.\nMembers repeat "
+                  "their later token refreshes; one whose "
                   "token has expired needs a new one to regain a grant.\n"
                 : "Those calls have ended, and those shards refuse all earlier tokens. Members "
                   "join again with new ones.\n";

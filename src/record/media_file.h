@@ -16,6 +16,7 @@ struct Frame {
   // A name of rtp::kCodecs. H.264 is in the format of its annex B.
   std::string_view codec;
   // Since the start of the file. Frames of different streams are in order within a second or two.
+  // Within a stream, only a B-frame has an earlier time than its predecessor.
   Duration time{};
   // The first frame of a video stream is one.
   bool is_keyframe = false;

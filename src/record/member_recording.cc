@@ -16,6 +16,8 @@ constexpr Duration kMaxReportedError = 25ms;
 constexpr Duration kMaxArrivalError = 100ms;
 // No path delays one stream this much more than another, so such a report is of another clock.
 constexpr Duration kMaxDelayDifference = 1s;
+// A larger step back is a wrap of the timestamp during a pause of hours.
+constexpr Duration kMaxReorderingDuration = 10s;
 
 Duration convert_ntp_time(uint64_t ntp_time) {
   return 1s * static_cast<int64_t>(ntp_time >> 32) +
@@ -117,23 +119,30 @@ void MemberRecording::release_frames(TimePoint arrival_time) {
   for (Stream& stream : streams_) {
     for (; !stream.frames.empty() && stream.frames.front().arrival_time <= arrival_time;
          stream.frames.pop_front()) {
-      // A smaller offset must not reorder a stream's frames.
-      stream.capture_time = std::max(stream.capture_time, compute_capture_time(stream));
-      AssembledFrame& frame = stream.frames.front().frame;
-      released_frames_.push_back({stream.label, stream.translator.get_codec().name,
-                                  stream.capture_time.time_since_epoch(), frame.is_keyframe,
-                                  std::move(frame.data)});
+      auto& [frame_arrival_time, media_time, frame] = stream.frames.front();
+      const bool is_b_frame = !frame.is_keyframe && media_time < stream.media_time &&
+                              stream.media_time - media_time <= kMaxReorderingDuration;
+      if (!is_b_frame) {
+        // A smaller offset must not reorder a stream's frames.
+        stream.capture_time = std::max(stream.capture_time, compute_capture_time(stream));
+        stream.media_time = media_time;
+      }
+      const TimePoint display_time = stream.capture_time - (stream.media_time - media_time);
+      released_frames_.emplace(
+          stream.capture_time,
+          Frame{stream.label, stream.translator.get_codec().name, display_time.time_since_epoch(),
+                frame.is_keyframe, std::move(frame.data)});
     }
   }
 }
 
 std::vector<Frame> MemberRecording::take_frames(TimePoint arrival_time) {
   release_frames(arrival_time);
-  std::vector<Frame> frames = std::exchange(released_frames_, {});
-  std::ranges::stable_sort(frames, {}, &Frame::time);
-  if (frames.empty()) return frames;
-  if (!start_time_) start_time_ = TimePoint(frames.front().time);
-  for (Frame& frame : frames) frame.time -= start_time_->time_since_epoch();
+  std::vector<Frame> frames;
+  for (auto& [time, frame] : std::exchange(released_frames_, {})) {
+    if (!start_time_) start_time_ = time;
+    frames.emplace_back(std::move(frame)).time -= start_time_->time_since_epoch();
+  }
   return frames;
 }
 

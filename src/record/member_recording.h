@@ -27,7 +27,7 @@ class MemberRecording {
   // Returns the track of which a keyframe should be requested now, if any.
   std::optional<uint8_t> handle_packet(TimePoint now, const PacketView& packet);
   void handle_gap(const Gap& gap);
-  // Returns the frames that had arrived by `arrival_time`, in order of their times.
+  // Returns the frames that had arrived by `arrival_time`, in decoding order.
   std::vector<Frame> take_frames(TimePoint arrival_time);
   // The local time of Frame::time 0. Absent until take_frames has returned a frame.
   std::optional<TimePoint> get_start_time() const { return start_time_; }
@@ -57,8 +57,9 @@ class MemberRecording {
     // Added to a media time, these give the sender's wall time and the local time.
     std::optional<Duration> sender_offset;
     std::optional<Duration> local_offset;
-    // Of the last released frame.
+    // Of the released frame that is displayed last.
     TimePoint capture_time = TimePoint::min();
+    Duration media_time{};
   };
 
   bool has_track(const Stream& stream) const;
@@ -71,8 +72,8 @@ class MemberRecording {
   // Added to the sender's wall time, it gives the local time.
   std::optional<Duration> clock_offset_;
   std::optional<TimePoint> start_time_;
-  // Their times are local ones.
-  std::vector<Frame> released_frames_;
+  // By their streams' `capture_time` at the release. All times are local ones.
+  std::multimap<TimePoint, Frame> released_frames_;
 };
 
 }  // namespace listcast::record

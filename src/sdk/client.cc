@@ -1,5 +1,6 @@
 #include "listcast/client.h"
 
+#include "membership/roster.h"
 #include "sdk/driver.h"
 
 namespace listcast {
@@ -157,6 +158,13 @@ RosterInfo Client::get_roster() const {
 ClientStatistics Client::get_statistics() const {
   const Access access(*driver_, *hosted_);
   return hosted_->get_statistics();
+}
+
+bool Client::is_removed_by_backend() const {
+  const Access access(*driver_, *hosted_);
+  const membership::RemovalReason reason = hosted_->get_core().get_removal_reason();
+  return reason == membership::RemovalReason::kKicked ||
+         reason == membership::RemovalReason::kCallEnded;
 }
 
 }  // namespace listcast

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import shutil
 import signal
 import subprocess
 import time
@@ -27,7 +28,7 @@ def stack():
         yield exit_stack
 
 
-def start_sender(stack, cluster, directory, identity, codec, seconds):
+def start_sender(stack, cluster, directory, identity, codec, seconds, encoder_options=None):
     """Returns the member and its encoder. The first 0.2 s of each second are bright and loud."""
     token = cluster.create_token(directory.name, identity)
     arguments = ["--token", token, "--site=site-0", "--send=opus", f"--send={codec}"]
@@ -43,8 +44,9 @@ def start_sender(stack, cluster, directory, identity, codec, seconds):
     )
     # Otherwise each stream's sender reports count from the start of its own encoder.
     rtp_options = f"-start_time_realtime {time.time_ns() // 1000} -f rtp"
+    encoder_options = encoder_options or ENCODERS[codec]
     outputs = f"""-map 0:a -c:a libopus -ac 2 {rtp_options} rtp://127.0.0.1:{audio_port}
-        -map 0:v {ENCODERS[codec]} -g 10 {rtp_options} rtp://127.0.0.1:{video_port}"""
+        -map 0:v {encoder_options} -g 10 {rtp_options} rtp://127.0.0.1:{video_port}"""
     command = ["ffmpeg", "-v", "error", "-nostdin", "-re", "-f", "lavfi", "-i", graph]
     encoder = stack.enter_context(
         start_process([*command, *outputs.split()], stdout=subprocess.DEVNULL)
@@ -151,3 +153,48 @@ def test_recorder_leaves_after_the_last_member_and_reports_a_full_disk(cluster, 
     assert limited.returncode == 1 and "ann.mkv: File too large" in limited.stderr
     ann.stop()
     assert recorder.wait(TIMEOUT_SECONDS) == 0
+
+
+def test_b_frames_keep_their_display_times_across_a_copy(cluster, stack, tmp_path):
+    call, path = tmp_path.name, tmp_path / "files" / "ann.mkv"
+    options = "-c:v libx264 -preset ultrafast -bf 2 -b_strategy 0 -threads 1 -pix_fmt yuv420p"
+    start_sender(stack, cluster, tmp_path, "ann", "h264", 20, options)
+    cluster.run_command("call", "mute", call, "ann")
+    recorder = start_recorder(stack, cluster, tmp_path)
+    wait_until(lambda: path.exists() and path.stat().st_size > 2000)
+    cluster.run_command("call", "unmute", call, "ann")
+    time.sleep(2)
+    recorder.terminate()
+    assert recorder.wait(TIMEOUT_SECONDS) == 0
+    command = ["ffprobe", "-v", "error", "-show_entries", "frame=media_type,pts,pict_type"]
+    result = subprocess.run([*command, "-of", "json", path], capture_output=True, check=True)
+    frames = json.loads(result.stdout)["frames"]
+    pictures = [frame for frame in frames if frame["media_type"] == "video"]
+    assert len(pictures) < len(frames) and any(frame["pict_type"] == "B" for frame in pictures)
+    # The decoder returns pictures in display order.
+    intervals = numpy.diff([frame["pts"] for frame in pictures])
+    assert numpy.mean(abs(intervals - 1000 / FRAME_RATE) <= 1) > 0.9, intervals
+
+
+def test_failed_copy_is_removed_and_the_file_stays_playable(cluster, stack, tmp_path):
+    call, path = tmp_path.name, tmp_path / "files" / "ann.mkv"
+    start_sender(stack, cluster, tmp_path, "ann", "vp8", 20)
+    cluster.run_command("call", "mute", call, "ann")
+    recorder = start_recorder(stack, cluster, tmp_path)
+    wait_until(lambda: path.exists() and path.stat().st_size > 0)
+    path.with_name(".ann.mkv").symlink_to("/dev/full")
+    cluster.run_command("call", "unmute", call, "ann")
+    assert recorder.wait(TIMEOUT_SECONDS) == 1
+    assert list(path.parent.iterdir()) == [path]
+    assert decode_file(path, "-f", "rawvideo")
+
+
+def test_recorder_fails_if_it_is_removed_without_the_backend(make_cluster, stack, tmp_path):
+    """An expiry has the same result, but takes over a minute."""
+    cluster = make_cluster(site_count=1, replica_count=1)
+    cluster.start_all()
+    recorder = start_recorder(stack, cluster, tmp_path)
+    cluster.stop_node("site-0-directory-0")
+    shutil.rmtree(cluster.get_data_directory("site-0-directory-0"))
+    cluster.start_all()
+    assert recorder.wait(TIMEOUT_SECONDS) == 1

@@ -1,3 +1,5 @@
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 
@@ -5,6 +7,7 @@
 #include <memory>
 #include <vector>
 
+#include "io/file_descriptor.h"
 #include "record/media_file.h"
 
 extern "C" {
@@ -116,6 +119,13 @@ void restore_start_codes(MutableBytes frame) {
   }
 }
 
+void sync_file(const std::filesystem::path& path) {
+  const std::string operation = "cannot write " + path.string();
+  const io::FileDescriptor file(
+      io::check_system_call(::open(path.c_str(), O_RDONLY | O_CLOEXEC), operation));
+  io::check_system_call(::fsync(file.get()), operation);
+}
+
 class MatroskaFile final : public MediaFile {
  public:
   MatroskaFile(std::filesystem::path path, std::string title, WallTime start_time)
@@ -136,9 +146,8 @@ class MatroskaFile final : public MediaFile {
   }
 
   void finish_file() override {
-    if (!output_) return;
-    check_result(av_write_trailer(output_.get()));
-    check_result(avio_closep(&output_->pb));
+    close_file();
+    sync_file(path_);
   }
 
  private:
@@ -148,6 +157,8 @@ class MatroskaFile final : public MediaFile {
     Owner<AVCodecParameters, avcodec_parameters_free> parameters;
     // No frame starts earlier.
     Duration next_time{};
+    // The largest Frame::time of a video so far.
+    Duration latest_time = Duration::min();
 
     bool is_audio() const { return parameters->codec_type == AVMEDIA_TYPE_AUDIO; }
   };
@@ -157,6 +168,12 @@ class MatroskaFile final : public MediaFile {
     std::array<char, AV_ERROR_MAX_STRING_SIZE> text{};
     throw std::runtime_error(fmt::format("cannot write {}: {}", path_.string(),
                                          av_make_error_string(text.data(), text.size(), result)));
+  }
+
+  void close_file() {
+    if (!output_) return;
+    check_result(av_write_trailer(output_.get()));
+    check_result(avio_closep(&output_->pb));
   }
 
   Stream* find_stream(const Frame& frame) {
@@ -180,11 +197,15 @@ class MatroskaFile final : public MediaFile {
   // The header lists all streams. The previous file stays in place until its copy is complete.
   void rewrite_file() {
     const bool has_frames = output_ != nullptr;
-    finish_file();
+    close_file();
     const std::filesystem::path copy_path = path_.parent_path() / ("." + path_.filename().string());
+    // A partial copy on a full disk would leave no space to finish the other files.
+    const absl::Cleanup remove_copy = [&] { ::unlink(copy_path.c_str()); };
     open_output(copy_path);
     if (has_frames) copy_frames();
     flush_output();
+    // Otherwise a power loss could leave neither of the two.
+    if (has_frames) sync_file(copy_path);
     std::filesystem::rename(copy_path, path_);
   }
 
@@ -204,6 +225,7 @@ class MatroskaFile final : public MediaFile {
       added->time_base = kMillisecond;
       av_dict_set(&added->metadata, "title", stream.label.c_str(), 0);
       stream.next_time = {};
+      stream.latest_time = Duration::min();
     }
     check_result(avio_open(&context->pb, ("file:" + path.string()).c_str(), AVIO_FLAG_WRITE));
     check_result(avformat_write_header(context, nullptr));
@@ -230,27 +252,37 @@ class MatroskaFile final : public MediaFile {
     for (Stream& other : streams_) {
       const Duration end_time = time - (&other == &stream ? kMaxAudioError : kMaxAudioLag);
       while (other.is_audio() && other.next_time <= end_time)
-        write_packet(other, kSilenceDuration, true, kOpusSilence);
+        write_audio_packet(other, kSilenceDuration, kOpusSilence);
     }
     if (!stream.is_audio()) {
-      stream.next_time = std::max(stream.next_time, time);
-      return write_packet(stream, 1ms, is_keyframe, data);
+      if (time < stream.latest_time)
+        return write_packet(stream, std::max<Duration>(time, 0s), 0s, is_keyframe, data);
+      stream.latest_time = time;
+      const Duration start_time = std::max(stream.next_time, time);
+      stream.next_time = start_time + 1ms;
+      return write_packet(stream, start_time, 0s, is_keyframe, data);
     }
     const Duration duration = read_opus_duration(data);
     if (duration > 0s && time + kMaxAudioError >= stream.next_time)
-      write_packet(stream, duration, true, data);
+      write_audio_packet(stream, duration, data);
   }
 
-  // Writes at the stream's `next_time`, and advances that by `duration`.
-  void write_packet(Stream& stream, Duration duration, bool is_keyframe, ByteView data) {
+  void write_audio_packet(Stream& stream, Duration duration, ByteView data) {
+    write_packet(stream, stream.next_time, duration, true, data);
+    stream.next_time += duration;
+  }
+
+  void write_packet(const Stream& stream, Duration time, Duration duration, bool is_keyframe,
+                    ByteView data) {
     const Owner<AVPacket, av_packet_free> packet(check_allocation(av_packet_alloc()));
     check_result(av_new_packet(packet.get(), static_cast<int>(data.size())));
     std::ranges::copy(data, packet->data);
     packet->stream_index = static_cast<int>(&stream - streams_.data());
-    packet->pts = packet->dts = stream.next_time / 1ms;
-    packet->duration = stream.is_audio() ? duration / 1ms : 0;
+    packet->pts = time / 1ms;
+    // Matroska stores none. The muxer only requires that it never decreases or exceeds the pts.
+    packet->dts = 0;
+    packet->duration = duration / 1ms;
     packet->flags = is_keyframe ? AV_PKT_FLAG_KEY : 0;
-    stream.next_time += duration;
     check_result(av_write_frame(output_.get(), packet.get()));
   }
 
