@@ -14,7 +14,6 @@ namespace {
 using cluster::TableReader;
 using std::filesystem::path;
 
-constexpr std::array kScopes = {"read", "kick", "end", "moderate", "manage"};
 // Both are those of the Standard Webhooks specification.
 constexpr std::string_view kWebhookSecretPrefix = "whsec_";
 constexpr size_t kMinWebhookKeySize = 24;
@@ -34,9 +33,12 @@ Credential read_credential(const TableReader& table) {
 
 ApiConfig read_api(const TableReader& table, const path& base_directory) {
   table.allow_keys({"address", "certificate_file", "key_file", "credentials"});
-  ApiConfig api{table.read_address("address"),
-                {base_directory / table.read_string("certificate_file"),
-                 base_directory / table.read_string("key_file")}};
+  ApiConfig api{table.read_address("address")};
+  if (!api.address.is_loopback() || table.has_key("certificate_file") ||
+      table.has_key("key_file")) {
+    api.tls = {base_directory / table.read_string("certificate_file"),
+               base_directory / table.read_string("key_file")};
+  }
   table.visit_tables("credentials", [&](const TableReader& entry) {
     Credential credential = read_credential(entry);
     if (std::ranges::count(api.credentials, credential.secret, &Credential::secret) > 0)

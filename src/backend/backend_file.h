@@ -1,6 +1,7 @@
 // The file that connects a directory node to the application's backend (docs/backend.md).
 #pragma once
 
+#include <array>
 #include <filesystem>
 #include <optional>
 #include <set>
@@ -13,6 +14,8 @@
 
 namespace listcast::backend {
 
+inline constexpr std::array kScopes = {"read", "kick", "end", "moderate", "manage"};
+
 // A bearer token, and the scopes of the requests that it may make.
 struct Credential {
   std::string name;
@@ -22,7 +25,8 @@ struct Credential {
 
 struct ApiConfig {
   SocketAddress address;
-  http::TlsOptions tls;
+  // Absent only on a loopback address.
+  std::optional<http::TlsOptions> tls;
   std::vector<Credential> credentials;
 };
 

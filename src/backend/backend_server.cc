@@ -33,6 +33,7 @@ HttpError translate_error(const HttpError& error) {
 
 BackendServer::BackendServer(const ApiConfig& config, directory::ReplicaOptions node)
     : address_(config.address),
+      has_tls_(config.tls.has_value()),
       credentials_(config.credentials),
       node_(std::move(node)),
       server_({.host = address_.get_host(),
@@ -90,6 +91,8 @@ BackendServer::BackendServer(const ApiConfig& config, directory::ReplicaOptions 
 void BackendServer::reload_config(const ApiConfig& config, directory::ReplicaOptions node) {
   if (config.address != address_)
     throw std::runtime_error("a change of the backend file's api.address needs a restart");
+  if (config.tls.has_value() != has_tls_)
+    throw std::runtime_error("adding or removing api.certificate_file needs a restart");
   server_.reload_certificate(config.tls);
   const std::lock_guard lock(mutex_);
   credentials_ = config.credentials;

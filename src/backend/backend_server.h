@@ -37,6 +37,7 @@ class BackendServer {
   http::HttpResponse run_list_request(const http::HttpRequest& request);
 
   const SocketAddress address_;
+  const bool has_tls_;
   // Guards the next two.
   mutable std::mutex mutex_;
   std::vector<Credential> credentials_;

@@ -25,6 +25,8 @@ class DirectoryCommand final : public Command {
                    "Serve the backend API and send webhooks as this file says")
         ->envname("LISTCAST_BACKEND_FILE")
         ->type_name("FILE");
+    app.add_flag("--no-backend-api", directory_options_.skips_backend_api,
+                 "Leave that file's API to another node of this host");
     app.footer(
         "SIGHUP reloads the cluster, keys and backend files. SIGTERM and SIGINT stop the node.");
   }

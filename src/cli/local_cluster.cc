@@ -7,7 +7,6 @@
 
 #include "cli/common_options.h"
 #include "cli/directory_init.h"
-#include "cli/state_directory.h"
 #include "cli/table.h"
 #include "cluster/address_allocator.h"
 #include "cluster/cluster_file.h"
@@ -64,6 +63,9 @@ void LocalCluster::apply_cluster_file() {
   } else {
     cluster::check_directory_reload(config_, config);
   }
+  backend_file_ = options_.backend_file.empty()
+                      ? write_backend_files(state_directory_, config, options_.backend)
+                      : options_.backend_file;
   write_livekit_environment(state_directory_, config);
   config_ = std::move(config);
   const std::vector<NodeSummary> nodes = list_nodes(config_);
@@ -164,10 +166,9 @@ void LocalCluster::start_node(const NodeSummary& node) {
   if (node.kind == "directory") {
     options.arguments.insert(options.arguments.end(),
                              {"--marker-scope", std::filesystem::canonical(state_directory_)});
-    if (!options_.livekit_webhook_url.empty()) {
-      options.environment["LISTCAST_BACKEND_FILE"] =
-          write_livekit_backend_file(state_directory_, options_.livekit_webhook_url);
-    }
+    if (!backend_file_.empty()) options.environment["LISTCAST_BACKEND_FILE"] = backend_file_;
+    if (node.name != config_.directories.front().name)
+      options.arguments.emplace_back("--no-backend-api");
   }
   processes_.emplace(node.name, options);
 }

@@ -6,13 +6,15 @@
 #include <vector>
 
 #include "cli/node_requests.h"
+#include "cli/state_directory.h"
 #include "io/child_process.h"
 
 namespace listcast::cli {
 
 struct LocalOptions {
-  // Where the directory nodes post LiveKit's events, or empty.
-  std::string livekit_webhook_url;
+  // If it is empty, one is written from `backend`. The first directory node serves its API.
+  std::filesystem::path backend_file;
+  BackendOptions backend;
   bool runs_turn_server = false;
 };
 
@@ -46,6 +48,7 @@ class LocalCluster {
   std::filesystem::path state_directory_;
   const LocalOptions options_;
   cluster::ClusterConfig config_;
+  std::filesystem::path backend_file_;
   std::map<std::string, io::ChildProcess> processes_;
   std::optional<SocketAddress> turn_address_;
   size_t ready_count_ = 0;

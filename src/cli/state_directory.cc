@@ -1,5 +1,6 @@
 #include "cli/state_directory.h"
 
+#include <absl/strings/escaping.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
@@ -7,6 +8,7 @@
 #include <algorithm>
 #include <set>
 
+#include "backend/backend_file.h"
 #include "cli/common_options.h"
 #include "cluster/cluster_file.h"
 #include "cluster/keys_file.h"
@@ -85,12 +87,53 @@ void write_livekit_environment(const fs::path& directory, const cluster::Cluster
       fs::perms::owner_read | fs::perms::owner_write);
 }
 
-fs::path write_livekit_backend_file(const fs::path& directory, const std::string& webhook_url) {
-  fs::path file = directory / "livekit-backend.toml";
-  cluster::write_text_file(
-      file,
-      fmt::format("version = 1\n\n[webhook]\nformat = \"livekit\"\nurl = {:?}\n", webhook_url),
-      fs::perms::owner_read | fs::perms::owner_write);
+fs::path write_backend_files(const fs::path& directory, const cluster::ClusterConfig& config,
+                             const BackendOptions& options) {
+  const cluster::ClusterKeys keys = cluster::load_cluster_keys(directory / kKeysFileName);
+  const auto derive_secret = [&](std::string_view purpose) {
+    return crypto::derive_key({}, purpose, as_bytes(keys.admin.at(0)));
+  };
+  std::string tables;
+  std::string environment;
+  if (options.api_port != 0) {
+    const SocketAddress host = config.directories.at(0).admin_address.get_listen_address();
+    const std::string address = host.with_port(options.api_port).to_string();
+    const std::string secret =
+        fmt::format("{:02x}", fmt::join(derive_secret("listcast up backend API"), ""));
+    tables += fmt::format(R"(
+[api]
+address = "{}"
+
+[[api.credentials]]
+name = "local"
+secret = "{}"
+scopes = ["{}"]
+)",
+                          address, secret, fmt::join(backend::kScopes, "\", \""));
+    environment += fmt::format("LISTCAST_BACKEND_URL=http://{}\nLISTCAST_BACKEND_SECRET={}\n",
+                               address, secret);
+  }
+  if (!options.webhook_url.empty()) {
+    const std::string secret =
+        "whsec_" + absl::Base64Escape(std::string(as_text(derive_secret("listcast up webhook"))));
+    tables +=
+        fmt::format("\n[webhook]\nurl = {:?}\nsecrets = [{:?}]\n", options.webhook_url, secret);
+    environment += fmt::format("LISTCAST_WEBHOOK_SECRET={}\n", secret);
+  }
+  if (!options.livekit_webhook_url.empty()) {
+    tables +=
+        fmt::format("\n[webhook]\nformat = \"livekit\"\nurl = {:?}\n", options.livekit_webhook_url);
+  }
+  fs::path file = directory / "up-backend.toml";
+  const fs::path environment_file = directory / "backend.env";
+  if (tables.empty()) {
+    // Without the first, the second is the user's.
+    if (fs::remove(file)) fs::remove(environment_file);
+    return {};
+  }
+  constexpr fs::perms kMode = fs::perms::owner_read | fs::perms::owner_write;
+  cluster::write_text_file(file, "version = 1\n" + tables, kMode);
+  cluster::write_text_file(environment_file, environment, kMode);
   return file;
 }
 

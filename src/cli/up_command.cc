@@ -5,6 +5,7 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
+#include "backend/backend_file.h"
 #include "cli/common_options.h"
 #include "cli/local_cluster.h"
 #include "cli/state_directory.h"
@@ -71,6 +72,16 @@ void supervise_cluster(LocalCluster& cluster, io::SignalReader& signals) {
   }
 }
 
+// Returns an error message, or an empty string.
+std::string check_webhook_url(const std::string& text) {
+  try {
+    http::Url::parse(text);
+    return "";
+  } catch (const std::invalid_argument& error) {
+    return error.what();
+  }
+}
+
 class UpCommand final : public Command {
  public:
   void add_options(CLI::App& app) override {
@@ -90,13 +101,38 @@ class UpCommand final : public Command {
                    "Where to write the cluster file, keys, data and logs")
         ->type_name("DIRECTORY");
     app.add_flag("--ipv6", is_ipv6_, "Use ::1 instead of 127.0.0.1");
+    const auto add_port_option = [&](const char* name, uint16_t& port, const char* description) {
+      app.add_option(name, port, description)
+          ->type_name("PORT")
+          ->default_str("")
+          ->check(CLI::Range(1, UINT16_MAX));
+    };
+    add_port_option("--first-port", first_port_,
+                    "Use the ports from this one, as in a hosts file, instead of random free ones");
+    add_port_option("--meeting-port", meeting_port_, "Of the meeting page and LIVEKIT_URL");
+    add_port_option("--dashboard-port", dashboard_port_, "Of the dashboard");
     app.add_flag("--existing", is_existing_,
                  "Run the cluster.toml, keys.toml and data already in the state directory")
         ->excludes("--sites", "--relays-per-site", "--gateways-per-site", "--replicas", "--workers",
-                   "--ipv6");
-    app.add_option("--livekit-webhook", local_options_.livekit_webhook_url,
+                   "--ipv6", "--first-port", "--meeting-port", "--dashboard-port");
+    BackendOptions& backend = local_options_.backend;
+    add_port_option("--backend-port", backend.api_port,
+                    "Serve the backend API; backend.env gets its URL and secret");
+    app.add_option("--webhook", backend.webhook_url,
+                   "Post events to this URL; backend.env gets their secret")
+        ->type_name("URL")
+        ->check(check_webhook_url);
+    app.add_option("--livekit-webhook", backend.livekit_webhook_url,
                    "Post LiveKit's webhook events to this URL")
-        ->type_name("URL");
+        ->type_name("URL")
+        ->check(check_webhook_url)
+        ->excludes("--webhook");
+    app.add_option("--backend-file", local_options_.backend_file,
+                   "Instead of the last three: serve the API and send webhooks as this file says")
+        ->envname("LISTCAST_BACKEND_FILE")
+        ->type_name("FILE")
+        ->default_str("")
+        ->excludes("--backend-port", "--webhook", "--livekit-webhook");
     app.add_flag("--turn", local_options_.runs_turn_server, "Also run coturn for the gateways");
     options_.add_json_option(app);
     app.footer(
@@ -107,6 +143,9 @@ class UpCommand final : public Command {
   ExitCode run_command() override {
     io::SignalReader signals({SIGINT, SIGTERM, SIGHUP, SIGCHLD});
     const io::FileDescriptor lock = lock_state_directory(state_directory_);
+    // An invalid file must not cost the previous cluster's data.
+    if (!local_options_.backend_file.empty())
+      backend::load_backend_config(local_options_.backend_file);
     if (!is_existing_) generate_files();
     LocalCluster cluster(state_directory_, local_options_);
     cluster.apply_cluster_file();
@@ -132,9 +171,27 @@ class UpCommand final : public Command {
     SocketAddress loopback = SocketAddress::from_ipv4(0x7f000001, 0);
     if (is_ipv6_) loopback.ip = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1};
     SystemRandom random;
-    const auto [config, keys] =
-        cluster::generate_cluster(spec_, cluster::make_free_port_allocator(loopback), random);
+    const auto [config, keys] = cluster::generate_cluster(spec_, make_allocator(loopback), random);
     replace_generated_cluster(state_directory_, config, keys);
+  }
+
+  cluster::AddressAllocator make_allocator(const SocketAddress& host) const {
+    return [this, host, meeting_port = meeting_port_,
+            allocate_address = first_port_ == 0
+                                   ? cluster::make_free_port_allocator(host)
+                                   : cluster::make_next_port_allocator({}, {host}, first_port_)](
+               const cluster::AddressRequest& request) mutable -> cluster::NodeAddress {
+      if (request.port_kind == cluster::PortKind::kHttp && meeting_port != 0)
+        return {host.with_port(std::exchange(meeting_port, 0))};
+      if (request.node_kind == cluster::NodeKind::kMonitor && dashboard_port_ != 0)
+        return {host.with_port(dashboard_port_)};
+      const std::array reserved_ports{meeting_port_, dashboard_port_,
+                                      local_options_.backend.api_port};
+      while (true) {
+        const cluster::NodeAddress address = allocate_address(request);
+        if (std::ranges::count(reserved_ports, address.advertised.port) == 0) return address;
+      }
+    };
   }
 
   void print_cluster(const LocalCluster& cluster) const {
@@ -181,6 +238,10 @@ class UpCommand final : public Command {
   uint32_t site_count_ = 3;
   uint32_t relays_per_site_ = 2;
   uint32_t gateways_per_site_ = 1;
+  // 0 for free ports.
+  uint16_t first_port_ = 0;
+  uint16_t meeting_port_ = 0;
+  uint16_t dashboard_port_ = 0;
   bool is_ipv6_ = false;
   bool is_existing_ = false;
   std::string state_directory_ = kDefaultStateDirectory;

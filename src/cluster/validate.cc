@@ -8,9 +8,21 @@
 #include <set>
 
 #include "cluster/find_node.h"
+#include "http/url.h"
 
 namespace listcast::cluster {
 namespace {
+
+// Clients append their paths to it.
+bool is_base_url(const std::string& text) {
+  try {
+    http::Url::parse(text);
+    return (text.starts_with("http:") || text.starts_with("https:")) && !text.ends_with('/') &&
+           text.find('#') == std::string::npos;
+  } catch (const std::invalid_argument&) {
+    return false;
+  }
+}
 
 void check_range(const std::string& key_path, uint64_t value, uint64_t minimum, uint64_t maximum) {
   if (value >= minimum && value <= maximum) return;
@@ -107,11 +119,11 @@ class Validator {
       check_address(path + ".admin", gateway.admin_address, tcp_addresses_);
       if (!gateway.machine.empty()) validate_name(path + ".machine", gateway.machine);
       const std::string& url = gateway.url;
-      if (!url.empty() &&
-          (!(url.starts_with("http://") || url.starts_with("https://")) || url.ends_with('/'))) {
+      if (!url.empty() && !is_base_url(url)) {
         throw KeyError(
             path + ".url",
-            fmt::format("expected an http:// or https:// URL without a final '/', found {:?}",
+            fmt::format("expected an http:// or https:// URL without spaces, a user, a query, a "
+                        "fragment or a final '/', found {:?}",
                         url));
       }
     }

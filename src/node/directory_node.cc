@@ -86,6 +86,7 @@ class DirectoryNode {
   DirectoryNode(const NodeOptions& options, const DirectoryOptions& directory_options)
       : options_(options),
         backend_file_(directory_options.backend_file),
+        skips_backend_api_(directory_options.skips_backend_api),
         config_(load_config(options)),
         // The name does not depend on the data directory, so that switching back to an earlier
         // data directory counts as an old disk.
@@ -183,7 +184,7 @@ class DirectoryNode {
 
   void apply_api_config(const backend::BackendConfig& backend,
                         const directory::ReplicaOptions& config) {
-    if (!backend.api) {
+    if (!backend.api || skips_backend_api_) {
       if (backend_server_) throw cluster::ConfigError("removing [api] needs a restart");
       return;
     }
@@ -412,6 +413,7 @@ class DirectoryNode {
 
   const NodeOptions options_;
   const std::filesystem::path backend_file_;
+  const bool skips_backend_api_;
   io::SignalReader signals_{SIGHUP, SIGINT, SIGTERM};
   io::EventLoop loop_;
   directory::ReplicaOptions config_;

@@ -11,6 +11,8 @@ struct DirectoryOptions {
   std::string marker_scope;
   // Empty for a node without a backend API and a webhook.
   std::filesystem::path backend_file;
+  // Whether the [api] of that file is left to another node of this host.
+  bool skips_backend_api = false;
 };
 
 // Runs one directory node until SIGINT or SIGTERM. SIGHUP reloads its files. Throws if the node

@@ -1,12 +1,17 @@
 """`listcast up`."""
 
+import base64
 import contextlib
+import hmac
+import http.server
 import json
 import os
 import signal
 import socket
 import subprocess
+import urllib.request
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -140,3 +145,68 @@ def test_running_nodes_are_not_taken_for_its_own(cluster, tmp_path):
         (tmp_path / file.name).symlink_to(file)
     result = run_listcast("up", "--existing", "--state-directory", tmp_path, exit_code=1)
     assert "Address already in use" in result.stderr
+
+
+def fetch_json(url: str, secret: str = "") -> Any:
+    request = urllib.request.Request(url, headers={"Authorization": f"Bearer {secret}"})
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
+        return json.load(response)
+
+
+@pytest.mark.usefixtures("namespace")
+def test_options_select_the_ports_the_backend_api_and_a_webhook(tmp_path: Path) -> None:
+    requests = []
+
+    class WebhookHandler(http.server.BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            requests.append((self.headers, self.rfile.read(int(self.headers["Content-Length"]))))
+            self.send_response(204)
+            self.end_headers()
+
+    # The backend's port is one that an admin address would get.
+    options = "--first-port=20000 --meeting-port=8080 --dashboard-port=8081 --backend-port=22001"
+    with http.server.HTTPServer(("127.0.0.1", 3000), WebhookHandler) as receiver:
+        receiver.timeout = TIMEOUT_SECONDS
+        with run_up(tmp_path, *options.split(), "--webhook=http://127.0.0.1:3000/") as (_, report):
+            assert report["meeting_url"] == "http://127.0.0.1:8080/"
+            assert report["dashboard_url"] == "http://127.0.0.1:8081/"
+            assert "127.0.0.1:22000" in [node["admin_address"] for node in report["nodes"]]
+            assert fetch_json(report["meeting_url"] + "v1/gateways")["issues_tokens"]
+            lines = (tmp_path / ".listcast" / "backend.env").read_text().split()
+            settings = dict(line.split("=", 1) for line in lines)
+            run_listcast("call", "create", "demo", cwd=tmp_path)
+            url, secret = settings["LISTCAST_BACKEND_URL"], settings["LISTCAST_BACKEND_SECRET"]
+            assert fetch_json(f"{url}/v1/calls/demo", secret)["name"] == "demo"
+            receiver.handle_request()
+    headers, body = requests[0]
+    content = f"{headers['webhook-id']}.{headers['webhook-timestamp']}.".encode() + body
+    key = base64.b64decode(settings["LISTCAST_WEBHOOK_SECRET"].removeprefix("whsec_"))
+    signature = base64.b64encode(hmac.digest(key, content, "sha256")).decode()
+    assert headers["webhook-signature"] == f"v1,{signature}"
+
+
+@pytest.mark.usefixtures("namespace")
+def test_one_directory_node_serves_the_api_of_the_environments_backend_file(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    secret, path = "s" * 32, tmp_path / "backend.toml"
+    text = f"""version = 1
+        [api]
+        address = "HOST:7443"
+        credentials = [{{name = "test", secret = "{secret}", scopes = ["read"]}}]"""
+    path.touch(0o600)
+    monkeypatch.setenv("LISTCAST_BACKEND_FILE", str(path))
+    path.write_text(text.replace("HOST", "0.0.0.0"))
+    assert "certificate_file" in run_listcast("up", cwd=tmp_path, exit_code=2).stderr
+    path.write_text(text.replace("HOST", "127.0.0.1"))
+    with run_up(tmp_path):
+        assert fetch_json("http://127.0.0.1:7443/v1/calls", secret)["calls"] == []
+
+
+@pytest.mark.parametrize(
+    "options", ["--webhook=example", "--meeting-port=0", "--meeting-port=81 --dashboard-port=81",
+                "--first-port=65000"],
+)
+def test_invalid_options_write_no_cluster(tmp_path: Path, options: str) -> None:
+    run_listcast("up", *options.split(), cwd=tmp_path, exit_code=2)
+    assert not (tmp_path / ".listcast" / "cluster.toml").exists()

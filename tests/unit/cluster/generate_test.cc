@@ -202,8 +202,15 @@ gateways = ["192.0.2.1"]
   EXPECT_EQ(gateway.media_address.advertised.to_string(), "192.0.2.1:7002");
   EXPECT_EQ(gateway.http_address.advertised.to_string(), "192.0.2.1:10000");
   EXPECT_EQ(gateway.url, "https://east.example.com");
-  config.gateways[0].url = "east.example.com";
-  EXPECT_THROW(parse_cluster_config(format_cluster_config(config), "cluster.toml"), ConfigError);
+  for (const char* url : {"east.example.com", "https://", "https://east example.com",
+                          "https://a.com/b c", "https://a.com?b", "https://a.com#b",
+                          "https://b@a.com", "https://a.com:65536", "https://a.com/"}) {
+    config.gateways[0].url = url;
+    EXPECT_THROW(parse_cluster_config(format_cluster_config(config), "cluster.toml"), ConfigError)
+        << url;
+  }
+  config.gateways[0].url = "http://[2001:db8::1]:8080/listcast";
+  EXPECT_NO_THROW(parse_cluster_config(format_cluster_config(config), "cluster.toml"));
 }
 
 }  // namespace
