@@ -13,7 +13,7 @@ Only an operator creates a directory or declares a loss, as in etcd, CockroachDB
 | The timeline of most disks wins | Two old files outvote the only current disk (`TwoDisksFromBeforeTheLastColdStartDoNotOutvoteTheThird`). |
 | Remember ancestors, and ignore a disk whose timeline is one | Would spare the stop for one old file beside a power loss. Not built: it is one more inference. |
 | Rotate at every restart | Fences more files, but any restored file plus one reboot would then stop the shard. |
-| Count a disk that differs from an existing marker as old | Would catch copied files without a reboot. But the right disks differ from the marker too when they return after an empty start. Not built. |
+| Count a disk that differs from an existing marker as old | Would catch copied files without a reboot. But the right disks differ from the marker too when they return after an empty start. Built later [with a position](bug-old-copies-without-reboot.md). |
 | **Unanimity of the intact disks; rotation at each cold start and after the upgrade** | Chosen |
 
 ## Parts

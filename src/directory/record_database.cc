@@ -172,8 +172,14 @@ void RecordDatabase::open_database(StoredState& state) {
   }
   if (state.is_current) return;
   marker_.clear();
+  if (!damage_.empty() && !is_complete && !read_without_log(state))
+    state.entries.try_emplace(kDamageKey);
+  if (const proto::StoredNode node = parse_stored_node(state);
+      marker_.has_later_position(node.disk_id(), node.position())) {
+    if (damage_.empty()) damage_ = "it lacks changes that this machine has saved in it";
+    state.entries.try_emplace(kDamageKey);
+  }
   if (!damage_.empty()) {
-    if (!is_complete && !read_without_log(state)) state.entries.try_emplace(kDamageKey);
     recreate_file(state);
   } else if (!state.entries.empty()) {
     // After a failed fsync, pages may be readable from the cache and yet missing on the disk. The
@@ -346,6 +352,11 @@ void RecordDatabase::write_transaction(const std::vector<StorageWrite>& writes) 
     write_rows(writes);
     if (read_file_ids() != file_ids_) restore_files();
     marker_.write_transaction_id(transaction_id_);
+    const auto write = std::ranges::find(writes, kNodeKey, &StorageWrite::key);
+    if (proto::StoredNode node;
+        write != writes.end() && write->value && node.ParseFromString(*write->value)) {
+      marker_.write_position(node.disk_id(), node.position());
+    }
   } catch (const std::exception&) {
     marker_.clear();
     throw;

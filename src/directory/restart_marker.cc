@@ -38,7 +38,10 @@ struct RestartMarker::Segment {
   std::atomic<uint64_t> magic_number;
   std::atomic<uint64_t> transaction_id;
   // Null-terminated.
-  std::array<char, 4000> data_directory;
+  std::array<char, 3984> data_directory;
+  // The size stays that of release 0.5.0, whose segment outlives an upgrade with zeros here.
+  std::atomic<uint64_t> disk_id;
+  std::atomic<uint64_t> position;
 };
 
 // Two nodes whose keys collide overwrite each other's random ids, and so only recover more often.
@@ -81,6 +84,20 @@ std::optional<uint64_t> RestartMarker::read_transaction_id() const {
 
 void RestartMarker::write_transaction_id(uint64_t id) {
   if (segment_ != nullptr) segment_->transaction_id = id;
+}
+
+void RestartMarker::write_position(uint64_t disk_id, uint64_t position) {
+  if (segment_ == nullptr) return;
+  // A process that dies between the stores leaves no position of another disk.
+  if (segment_->disk_id != disk_id) segment_->position = 0;
+  segment_->disk_id = disk_id;
+  segment_->position = position;
+}
+
+bool RestartMarker::has_later_position(uint64_t disk_id, uint64_t position) const {
+  // Releases up to 0.5.0 stored no disk id.
+  return segment_ != nullptr && disk_id != 0 && segment_->disk_id == disk_id &&
+         segment_->position > position;
 }
 
 void RestartMarker::erase_orphaned_segments(size_t kept_count) {

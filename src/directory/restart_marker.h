@@ -30,6 +30,11 @@ class RestartMarker {
   // `id` is not 0.
   void write_transaction_id(uint64_t id);
   void clear() { write_transaction_id(0); }
+
+  // Records that the disk with `disk_id` has durably reached `position`. See proto::StoredNode.
+  void write_position(uint64_t disk_id, uint64_t position);
+  // Whether that disk has been at a later position since the machine started. clear() keeps this.
+  bool has_later_position(uint64_t disk_id, uint64_t position) const;
   // Not empty if the kernel provides no segment. The marker then holds no id, which is safe.
   const std::string& get_error() const { return error_; }
 

@@ -155,6 +155,7 @@ def test_status_tells_old_copies_from_the_only_current_disk(own_cluster, tmp_pat
             cluster.stop_node(name)
             shutil.rmtree(cluster.get_data_directory(name))
             shutil.copytree(tmp_path / name, cluster.get_data_directory(name))
+            cluster.discard_restart_marker(name)
         start_nodes(cluster, names)
 
     for name in nodes:
@@ -173,6 +174,30 @@ def test_status_tells_old_copies_from_the_only_current_disk(own_cluster, tmp_pat
         assert [item["node"] for item in blockers if "earlier than" in item["cause"]] == nodes[:2]
         replace_disks(cluster, nodes[:2])
         cluster.run_command("directory", "restore", "--keep-members", cwd=tmp_path)
+        assert list_calls(cluster) == set(CALLS)
+
+
+def test_old_copies_on_all_nodes_stop_the_directory(own_cluster, tmp_path):
+    cluster, nodes = own_cluster, NODES[:3]
+    for name in nodes:
+        cluster.stop_node(name)
+        shutil.copytree(cluster.get_data_directory(name), tmp_path / "old" / name)
+    cluster.start_all()
+    with listcast.Context(cluster.cluster_file) as context:
+        clients = join_calls(cluster, context)
+        for name in nodes:
+            wait_until(lambda: cluster.fetch_json(name, "/v1/status")["call_count"] == len(clients))
+        for name in nodes:
+            cluster.stop_node(name)
+            shutil.move(cluster.get_data_directory(name), tmp_path / name)
+            shutil.copytree(tmp_path / "old" / name, cluster.get_data_directory(name))
+        start_nodes(cluster, nodes)
+        wait_until(lambda: "damaged" in cluster.run_command("status", exit_code=6).stdout)
+        for name in nodes:
+            cluster.stop_node(name)
+            shutil.rmtree(cluster.get_data_directory(name))
+            shutil.move(tmp_path / name, cluster.get_data_directory(name))
+        cluster.start_all()
         assert list_calls(cluster) == set(CALLS)
 
 

@@ -1,5 +1,6 @@
 """Runs the `listcast` binary, and clusters of it on loopback."""
 
+import collections
 import contextlib
 import functools
 import ipaddress
@@ -47,11 +48,11 @@ def start_process(arguments: list[Any], **options: Any) -> subprocess.Popen[Any]
 
 
 def run_listcast(
-    *arguments: Any, exit_code: Optional[int] = 0, **options: Any
+    *arguments: Any, exit_code: Optional[int] = 0, program: Path = LISTCAST, **options: Any
 ) -> subprocess.CompletedProcess[str]:
     """Runs one command and checks its exit code, unless `exit_code` is None."""
     result = subprocess.run(
-        [LISTCAST, *map(str, arguments)],
+        [program, *map(str, arguments)],
         capture_output=True,
         text=True,
         timeout=2 * TIMEOUT_SECONDS,
@@ -66,7 +67,7 @@ class Cluster:
 
     Nodes are named site-0-relay-0, site-0-directory-0 and monitor-0. `settings` is TOML for the
     [relay] and [directory] tables. `host_addresses` replaces the loopback addresses: the monitor's,
-    then those of each site's relays and directory nodes.
+    then those of each site's relays and directory nodes. `program` runs commands and new nodes.
     """
 
     def __init__(
@@ -79,13 +80,16 @@ class Cluster:
         is_ipv6: bool = False,
         host_addresses: Optional[list[str]] = None,
         gateways_per_site: int = 0,
+        program: Path = LISTCAST,
     ) -> None:
+        self.program = program
         self.directory = directory
         self.cluster_file = directory / "cluster.toml"
         self.keys_file = directory / "keys.toml"
         self.environment = {**os.environ, "LISTCAST_CLUSTER": str(self.cluster_file)}
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self._is_initialized = False
+        self._boot_counts: collections.Counter[str] = collections.Counter()
         # What a test opens and does not close itself, such as its clients' sockets.
         self.exit_stack = contextlib.ExitStack()
         self.sites = [f"site-{index}" for index in range(site_count)]
@@ -110,7 +114,7 @@ class Cluster:
                 hosts += f"gateways = {self.allocate_hosts(gateways_per_site)}\n"
         (directory / "logs").mkdir(parents=True)
         (directory / "hosts.toml").write_text(hosts)
-        run_listcast("cluster", "generate", "hosts.toml", cwd=directory)
+        run_listcast("cluster", "generate", "hosts.toml", cwd=directory, program=program)
 
     def __enter__(self) -> "Cluster":
         return self
@@ -128,7 +132,7 @@ class Cluster:
 
     def run_command(self, *arguments: Any, **options: Any) -> subprocess.CompletedProcess[str]:
         """Like run_listcast, with this cluster's files."""
-        return run_listcast(*arguments, env=self.environment, **options)
+        return run_listcast(*arguments, env=self.environment, program=self.program, **options)
 
     def run_json(self, *arguments: Any, **options: Any) -> Any:
         return json.loads(self.run_command(*arguments, "--json", **options).stdout)
@@ -187,12 +191,12 @@ class Cluster:
         """Starts a node without waiting for it. `arguments` and `environment` are additional."""
         assert name not in self.processes
         kind = self.read_nodes()[name]["kind"]
-        command = [LISTCAST, kind, "--name", name, *arguments]
+        command = [self.program, kind, "--name", name, *arguments]
         if kind in ("directory", "monitor"):
             self.get_data_directory(name).mkdir(parents=True, exist_ok=True)
             command += ["--data-directory", self.get_data_directory(name)]
         if kind == "directory":
-            command += ["--marker-scope", self.directory]
+            command += ["--marker-scope", f"{self.directory} {self._boot_counts[name]}"]
         with self.get_log_file(name).open("ab") as log:
             self.processes[name] = start_process(
                 command, stdout=log, stderr=log, env={**self.environment, **(environment or {})}
@@ -235,6 +239,10 @@ class Cluster:
         """Returns the node's exit code."""
         self.processes[name].send_signal(signal_number)
         return self.wait_for_exit(name)
+
+    def discard_restart_marker(self, name: str) -> None:
+        """Makes the directory node's next start look like one after a reboot."""
+        self._boot_counts[name] += 1
 
     def reload_nodes(self) -> None:
         """Makes the running nodes reload the files, and waits until they have."""

@@ -115,6 +115,57 @@ TEST_F(RecordDatabaseTest, OldEmptyOrRebootedDiskIsNotCurrent) {
   }
 }
 
+class ReplacedDiskTest : public RecordDatabaseTest {
+ protected:
+  void write_node(uint64_t disk_id, uint64_t position) {
+    proto::StoredNode node;
+    node.set_disk_id(disk_id);
+    node.set_position(position);
+    database->write_transaction({{kNodeKey, node.SerializeAsString()}});
+  }
+
+  // Returns whether the files of `source` are reported as damaged, also after a further restart.
+  bool is_damaged_copy(const filesystem::path& source) {
+    database.reset();
+    copy_path(source, data);
+    reopen();
+    const bool is_damaged = state.entries.contains(kDamageKey);
+    reopen();
+    EXPECT_EQ(state.entries.contains(kDamageKey), is_damaged);
+    return is_damaged;
+  }
+};
+
+TEST_F(ReplacedDiskTest, EarlierCopyOfTheSameDiskIsDamaged) {
+  write_node(1, 5);
+  copy_path(data, root / "old");
+  write_node(1, 6);
+  EXPECT_TRUE(is_damaged_copy(root / "old"));
+}
+
+TEST_F(ReplacedDiskTest, FileWithoutItsLogIsDamaged) {
+  write_node(1, 5);
+  reopen();
+  write_node(1, 6);
+  filesystem::create_directory(root / "file-only");
+  filesystem::copy(file, root / "file-only");
+  EXPECT_TRUE(is_damaged_copy(root / "file-only"));
+}
+
+TEST_F(ReplacedDiskTest, CopyThatLacksOnlyIdleWritesIsIntact) {
+  write_node(1, 5);
+  copy_path(data, root / "old");
+  for (int count = 0; count < 2; ++count) write_node(1, 5);
+  EXPECT_FALSE(is_damaged_copy(root / "old"));
+}
+
+TEST_F(ReplacedDiskTest, OriginalThatReturnsAfterAnotherDiskIsIntact) {
+  write_node(1, 5);
+  copy_path(data, root / "original");
+  write_node(3, 9);
+  EXPECT_FALSE(is_damaged_copy(root / "original"));
+}
+
 TEST_F(RecordDatabaseTest, FileThatIsRestoredBesideALaterLogKeepsAllItsRecords) {
   // SQLite gives these characters a meaning in a URI.
   const filesystem::path directory = root / "a%41?b#c";
