@@ -1,7 +1,7 @@
 JOBS ?= $(shell nproc)
 BUILD_DIRECTORY := build/release
 
-.PHONY: bench-peer bench-webrtc build configure demo optimized package sdk-arm64 test test-clone test-sdk-builds test-full-load test-scenarios sanitize fuzz lint model clean
+.PHONY: bench-peer bench-webrtc build configure demo optimized package sdk-arm64 test test-clone test-upgrade test-sdk-builds test-full-load test-scenarios sanitize fuzz lint model clean
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target listcast listcast-lab
@@ -47,6 +47,16 @@ test-sdk-builds: configure sdk-arm64
 	tools/install-packages pip test
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target listcast
 	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) /usr/bin/python3 -B -m pytest -q tests/e2e/check_sdk_builds.py
+
+# Upgrades a running cluster from the previous release, which it builds from the Git history.
+PREVIOUS_RELEASE := 38f2d683
+test-upgrade: configure
+	tools/install-packages test
+	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target listcast listcast_shared
+	mkdir -p build/previous && git archive $(PREVIOUS_RELEASE) | tar -x -C build/previous
+	cd build/previous && cmake --preset release --log-level=WARNING && \
+	  cmake --build build/release -j $(JOBS) --target listcast listcast_shared
+	LISTCAST_PREVIOUS_SOURCE=build/previous /usr/bin/python3 -B -m pytest -q tests/e2e/check_upgrade.py
 
 # Packages a fresh clone of the last commit, and tests those packages. It rebuilds everything.
 test-clone:

@@ -26,7 +26,9 @@ def get_argument(option: str) -> str:
 
 def main() -> int:
     config = tomllib.loads(Path(get_argument("--cluster")).read_text())
-    names = [node["name"] for node in config["relays"] + config["directories"] + config["monitors"]]
+    # The order of an upgrade (CHANGELOG.md).
+    tables = ("monitors", "relays", "directories", "gateways")
+    names = [node["name"] for table in tables for node in config.get(table, [])]
     delay = FIRST_RESTART_SECONDS + RESTART_INTERVAL_SECONDS * names.index(get_argument("--name"))
     # The node dies with this process.
     signal.signal(signal.SIGINT, signal.SIG_DFL)
