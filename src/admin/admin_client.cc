@@ -6,7 +6,6 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/request_signature.h"
-#include "cluster/key_roles.h"
 #include "http/client.h"
 
 namespace listcast::admin {
@@ -62,15 +61,8 @@ HttpResponse AdminClient::send_request(Method method, const std::string& path,
   HttpResponse response = http::send_request(request);
   const std::optional<std::string> nonce = parse_challenge(response.challenge);
   if (nonce) nonce_cache.set_nonce(*this, *nonce);
-  if (response.status != 401) return response;
-  if (nonce) {
-    add_signature(token, *nonce, request);
-  } else if (!token.starts_with(cluster::kSignOnlyTokenPrefix)) {
-    // The node has yet to be upgraded from 0.4.0.
-    request.header_fields["Authorization"] = "Bearer " + token;
-  } else {
-    return response;
-  }
+  if (response.status != 401 || !nonce) return response;
+  add_signature(token, *nonce, request);
   return http::send_request(request);
 }
 

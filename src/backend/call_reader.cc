@@ -8,7 +8,6 @@
 
 #include "admin/visit_concurrently.h"
 #include "backend/bulk_read.pb.h"
-#include "directory/placement.h"
 #include "io/clock.h"
 #include "membership/placement.h"
 #include "membership/protocol.h"
@@ -174,10 +173,6 @@ CallPage read_listed_calls(const DirectoryAdmin& directory, CallReader& reader,
         directory.make_client(node, kListTimeout)
             .send_request(Method::kGet, "/v1/live-calls",
                           {{"after", after_name}, {"limit", std::to_string(limit + 1)}}));
-    if (listings[node].placement_hash() != 0) return;
-    // The placement does not change during an upgrade from 0.4.0.
-    listings[node].set_placement_hash(directory::compute_placement_hash(cluster));
-    listings[node].set_replica_count(cluster.directory.replica_count);
   });
   std::vector<std::optional<Majority>> majorities(cluster.directory.shard_count);
   for (uint32_t shard = 0; shard < majorities.size(); ++shard)

@@ -73,9 +73,8 @@ std::vector<json> list_pages(const std::vector<MonitorResponse>& responses) {
   std::vector<json> pages;
   pages.reserve(responses.size());
   for (const auto& [body, received_at] : responses) {
-    // A monitor of release 0.4.0 reports no time.
     pages.emplace_back(body)[monitor::kClockOffsetField] =
-        body.value("time", received_at) - received_at;
+        body.at("time").get<double>() - received_at;
     pages.back().erase("time");
   }
   return pages;

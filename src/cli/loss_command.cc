@@ -63,12 +63,11 @@ class LossListCommand final : public Command {
     if (relay_name_.empty()) {
       const size_t node_count = config.relays.size() + config.gateways.size();
       const std::string fingerprint = cluster::compute_fingerprint(config);
-      // A monitor of release 0.4.0 reports none of these fields. A stale one may poll removed
-      // nodes.
+      // A monitor with an outdated cluster file may poll removed nodes.
       const auto rank_response = [&](const json& response) {
-        return std::tuple(std::min(response.value("polled_node_count", node_count), node_count),
+        return std::tuple(std::min(response.at("polled_node_count").get<size_t>(), node_count),
                           count_unread_nodes(response) == 0,
-                          response.value("cluster_fingerprint", fingerprint) == fingerprint);
+                          response.at("cluster_fingerprint") == fingerprint);
       };
       const MonitorResponses answers = query_monitors(
           options_, config, monitor_name_, "/v1/verdicts", query, [&](const json& response) {

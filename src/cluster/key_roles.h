@@ -14,8 +14,8 @@ void require_keys(const ClusterKeys& keys, KeyRole role);
 // Returns the lists that `role` needs.
 ClusterKeys select_keys(const ClusterKeys& keys, KeyRole role);
 
-// Starts every generated admin token, and its gateway key. Such a token never goes to a node that
-// accepts no signatures, because any host can claim to be one.
+// Starts every generated admin token, and its gateway key. Release 0.5.0 sends a token without it
+// in clear text to any server that accepts no signatures.
 inline constexpr std::string_view kSignOnlyTokenPrefix = "lcs_";
 
 // Gateways face the internet, so they hold a one-way function of the admin token. It seals

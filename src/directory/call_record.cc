@@ -16,8 +16,6 @@ using membership::RemovalReason;
 using Kind = Operation::Kind;
 using Status = OperationResult::Status;
 
-// A join that is older than the time in which its client reports an outcome has been delayed.
-constexpr Duration kMaxPromptJoinAge = 3s;
 // Far above the error of Operation::join_start_time.
 constexpr Duration kMaxJoinStartError = 10s;
 // Limits the member ids that one recovery skips to a thousandth of their range.
@@ -600,7 +598,8 @@ bool CallRecord::has_joined_later(MemberId id, const Operation& operation) const
                         operation.earliest_join_start_time.time_since_epoch() / 1ms);
   // Of two hosts' prompt joins, the one saved last wins, whatever the replicas' wall clocks read.
   if (member->clock_id() != operation.clock_id)
-    return has_started_later && (is_leave || now_ > operation.join_start_time + kMaxPromptJoinAge);
+    return has_started_later &&
+           (is_leave || now_ > operation.join_start_time + membership::kOutcomeTimeout);
   if (member->join_time_us() < operation.join_time_us) return false;
   // Join, leave and join can share one clock reading.
   if (member->join_time_us() == operation.join_time_us) return is_leave;

@@ -17,7 +17,6 @@ constexpr uint32_t kMaxRemovalAttempt = membership::kSilenceTimeout / membership
 constexpr uint32_t kMaxQuerySpacing = 32;
 // About a tenth of a core.
 constexpr double kMaxChecksPerSecond = 8000;
-constexpr double kMaxCheckBurst = 256;
 // More calls than a node changes within kFirstCheckDelay. Their members reconnect at a rate that it
 // can accept.
 constexpr size_t kRecentCallCount = 8192;
@@ -41,7 +40,7 @@ ChangeNotifier::ChangeNotifier(NodeContext& context, RegisterStore& store, PeerN
       proposer_(proposer),
       watches_(watches),
       sink_(sink),
-      check_limiter_(kMaxChecksPerSecond, kMaxCheckBurst) {
+      check_limiter_(kMaxChecksPerSecond, kMaxTimerBurst) {
   // The changes made just before the restart were not checked, so they lack the stored flag.
   std::vector<std::tuple<bool, uint64_t, uint32_t, std::string_view>> calls;
   for (Shard& shard : context.shards) {
@@ -116,7 +115,7 @@ void ChangeNotifier::handle_client_close(const ClientSession& client) {
   proto::Delivery delivery = make_delivery(*client.shard, client.call_name, UINT64_MAX);
   delivery.add_incarnations(client.incarnation);
   network_.send_to_slots(*client.shard, kAllSlots, MessageType::kDeliveryAnswer, delivery,
-                         kReportDelay);
+                         kMaxMessageDelay);
 }
 
 void ChangeNotifier::handle_timeout() {
@@ -158,7 +157,7 @@ void ChangeNotifier::run_check(DeliveryCheck check) {
   call.overdue_version = check.version;
   if (std::has_single_bit(check.attempt) || check.attempt % kMaxQuerySpacing == 0) {
     network_.send_to_slots(shard, shard.get_peer_slots(), MessageType::kDeliveryQuery,
-                           make_delivery(shard, call_name, check.version), kReportDelay);
+                           make_delivery(shard, call_name, check.version), kMaxMessageDelay);
   }
   if (check.attempt > 0) {
     store_.set_delivery_overdue(shard, call_name, true);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "auth/ticket.h"
+#include "base/assert.h"
 #include "directory/call_record.h"
 #include "directory/revocation.h"
 #include "membership/protocol.h"
@@ -436,6 +437,7 @@ void ClientService::handle_result(uint64_t client_id, uint64_t request_id, Reque
   const auto entry = clients_.find(client_id);
   if (entry == clients_.end()) return;
   ClientSession& client = entry->second;
+  LISTCAST_ASSERT(client.pending_attempts.contains(request_id));
   const uint32_t attempt = client.pending_attempts.extract(request_id).mapped();
   using Status = OperationResult::Status;
   if ((kind == Request::JOIN || kind == Request::REFRESH_TOKEN) &&
@@ -450,6 +452,7 @@ void ClientService::handle_result(uint64_t client_id, uint64_t request_id, Reque
                         {result.reason, describe_refusal(result.reason)});
   }
 
+  LISTCAST_ASSERT(result.commit);
   const cluster::SecretKey& ticket_key = context_.options.keys.ticket.front();
   Response response = describe_commit(*result.commit, client.incarnation,
                                       kind == Request::JOIN ? 0 : client.roster_version);

@@ -21,7 +21,6 @@ class ClusterClock {
   WallTime get_earliest_time(TimePoint time) const;
   // Whether three times are known. One peer alone cannot outvote this node.
   bool has_majority_time() const { return peer_epochs_.size() + (relayed_epoch_ ? 1 : 0) > 1; }
-  bool has_peer_time(NodeIndex peer) const { return peer_epochs_.contains(peer); }
   void set_own_time(TimePoint now, WallTime wall_time);
   // The peer's own clock read `wall_time` at about `time`. The reading outlasts a failure of the
   // peer.

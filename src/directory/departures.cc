@@ -11,8 +11,6 @@
 namespace listcast::directory {
 namespace {
 
-// As long as an ended call's record lasts.
-constexpr Duration kMaxRetention = membership::kPurgeInterval;
 // These outlast the retention time, so that a member that was offline learns why it was removed.
 constexpr int kRetainedDepartureCount = 4;
 // Revocations count as departures. With 16 more for the members, the value still fits one link
@@ -100,7 +98,8 @@ void erase_old_departures(proto::CallValue& value) {
   for (; erased_count + kRetainedDepartureCount < value.departures_size(); ++erased_count) {
     const uint32_t age_ms = value.departures(erased_count).age_ms();
     const bool is_full = entry_count - erased_count > kMaxDepartureCount;
-    if (1ms * age_ms < (is_full ? kMinDepartureRetention : kMaxRetention)) break;
+    // With enough space, a departure lasts as long as the record of an ended call.
+    if (1ms * age_ms < (is_full ? kMinDepartureRetention : membership::kPurgeInterval)) break;
     value.set_history_ms(std::min(value.history_ms(), age_ms));
   }
   value.mutable_departures()->DeleteSubrange(0, erased_count);

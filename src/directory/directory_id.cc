@@ -7,9 +7,6 @@ namespace {
 
 using proto::DiskClaim;
 
-// A peer sends ten claims per second.
-constexpr Duration kClaimLifetime = 1s;
-
 std::optional<uint64_t> get_claimed_id(const DiskClaim& claim) {
   if (claim.state() == DiskClaim::BLANK && claim.directory_id() == 0) return std::nullopt;
   return claim.directory_id();
@@ -78,7 +75,7 @@ DiskClaim DirectoryId::make_claim() const {
 }
 
 void DirectoryId::observe_claim(NodeIndex node, const DiskClaim& claim) {
-  peers_[node] = {claim, context_.now + kClaimLifetime};
+  peers_[node] = {claim, context_.now + kChallengeLifetime};
 }
 
 DirectoryId::Change DirectoryId::update_id() {

@@ -13,9 +13,9 @@ constexpr size_t kMaxEventsSize = 1024;
 // A replica waits this long for each working one before it, which may not reach the webhook.
 constexpr Duration kTakeoverDelay = 30s;
 constexpr Duration kCheckInterval = 2s;
-// Both keep a backlog from delaying the clients' requests.
+// Limits the operations in progress and the checks of one batch, so that a backlog does not delay
+// the clients' requests.
 constexpr size_t kMaxOperationCount = 1024;
-constexpr size_t kMaxChecksPerBatch = 1024;
 
 uint64_t get_last_event_version(const proto::CallValue& value) {
   return value.events().empty() ? 0 : value.events().rbegin()->version();
@@ -72,7 +72,7 @@ void EventOutbox::handle_change(const std::string& register_name) {
 
 EventBatch EventOutbox::take_events(size_t target_count) {
   EventBatch batch;
-  for (size_t check_count = 0; check_count < kMaxChecksPerBatch; ++check_count) {
+  for (size_t check_count = 0; check_count < kMaxOperationCount; ++check_count) {
     if (batch.events.size() >= target_count || operation_count_ >= kMaxOperationCount ||
         checks_.empty() || checks_.begin()->first > context_.now) {
       break;

@@ -53,11 +53,9 @@ proto::KeySummary summarize_keys(const cluster::ClusterKeys& keys) {
 }
 
 KeyAgreement compare_keys(const proto::KeySummary& own_keys, const proto::KeySummary& peer_keys) {
-  // Releases before 0.5.0 send no summary.
-  if (peer_keys.fingerprints_size() < kActiveKeyCount ||
-      (accepts_active_keys(own_keys, peer_keys) && accepts_active_keys(peer_keys, own_keys))) {
+  if (peer_keys.fingerprints_size() < kActiveKeyCount) return KeyAgreement::kIncompatible;
+  if (accepts_active_keys(own_keys, peer_keys) && accepts_active_keys(peer_keys, own_keys))
     return KeyAgreement::kCompatible;
-  }
   if (is_newer(own_keys, peer_keys)) return KeyAgreement::kOlder;
   return is_newer(peer_keys, own_keys) ? KeyAgreement::kNewer : KeyAgreement::kIncompatible;
 }

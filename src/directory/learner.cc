@@ -81,7 +81,7 @@ void Learner::handle_commit(size_t sender_slot, Shard& shard, const proto::Commi
   receipt.set_version(entry.get_committed_version());
   network_.send_to_slots(shard, is_new ? shard.get_peer_slots() : 1U << sender_slot,
                          MessageType::kCommitReceipt, receipt,
-                         is_repair_fast(shard) ? kReportDelay : 0s);
+                         is_repair_fast(shard) ? kMaxMessageDelay : 0s);
   if (is_new) {
     const auto& served = message.served_incarnations();
     listener_.handle_new_commit(shard, call_name, {served.data(), served.data() + served.size()});

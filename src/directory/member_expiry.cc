@@ -86,7 +86,8 @@ bool MemberExpiry::query_presence(const std::string& call_name, const SuspectCal
   query.mutable_probed_members()->Assign(probed_members.begin(), probed_members.end());
   if (!probed_members.empty()) relays_.send_queries(call_name, *entry->value, probed_members);
   query.set_unavailable_slots(network_.get_unavailable_slots(*call.shard));
-  network_.send_to_slots(*call.shard, kAllSlots, MessageType::kPresenceQuery, query, kReportDelay);
+  network_.send_to_slots(*call.shard, kAllSlots, MessageType::kPresenceQuery, query,
+                         kMaxMessageDelay);
   return true;
 }
 

@@ -5,6 +5,7 @@
 #include "directory/former_members.h"
 #include "directory/placement.h"
 #include "directory/revocation.h"
+#include "directory/timing.h"
 
 namespace listcast::directory {
 

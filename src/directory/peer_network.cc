@@ -4,29 +4,20 @@
 #include <bit>
 
 #include "cluster/find_node.h"
-#include "directory/challenge_codec.h"
 #include "topology/topology.h"
 
 namespace listcast::directory {
 namespace {
 
-constexpr Duration kChallengeInterval = 100ms;
 // Limits the extra challenges that messages from an unknown boot trigger.
 constexpr Duration kMinChallengeInterval = 20ms;
 // Added to the round-trip time, it allows for three lost challenges. Safety does not depend on it:
 // it only lets a replica without a majority send its clients to the others.
 constexpr Duration kReachabilityMargin = 450ms;
-// Covers an fsync and a busy event loop.
-constexpr Duration kRetransmissionMargin = 80ms;
-constexpr Duration kMaxRetransmissionTimeout = 1s;
 // After two of these, a longer route no longer counts as queueing.
 constexpr Duration kRttPeriod = 5s;
-// A peer that is ignored still sends challenges, so one that stops for this long is unreachable.
-constexpr Duration kMismatchLifetime = 1s;
 // A handshake and a challenge at the largest supported round trip.
 constexpr Duration kWitnessTimeout = 1s;
-// A shorter silence of a peer is taken for loss or overload.
-constexpr Duration kMinRestoreDuration = 4s;
 // The year 2223. Later times overflow WallTime.
 constexpr int64_t kMaxUnixTimeMs = 8'000'000'000'000;
 // After a restart without a token key, the members that it admitted have this long to refresh.
@@ -249,7 +240,7 @@ unsigned PeerNetwork::get_webhook_slots(const Shard& shard) const {
 }
 
 Duration PeerNetwork::get_retransmission_timeout(NodeIndex node) const {
-  return std::min(peers_[node].rtt * 5 / 4 + kRetransmissionMargin, kMaxRetransmissionTimeout);
+  return std::min(peers_[node].rtt * 5 / 4 + kRetransmissionMargin, link::kMaxRtt);
 }
 
 Duration PeerNetwork::get_retransmission_timeout(const Shard& shard) const {
@@ -376,9 +367,9 @@ void PeerNetwork::handle_record(TimePoint now, link::Session& session, uint8_t t
     return;
   }
   if (type == to_integer(MessageType::kChallenge)) {
-    const std::optional<proto::Challenge> challenge = parse_challenge(message, header.boot_id);
-    if (!challenge) return;
-    handle_challenge(sender, header.boot_id, *challenge);
+    proto::Challenge challenge;
+    if (!challenge.ParseFromArray(message.data(), message.size())) return;
+    handle_challenge(sender, header.boot_id, challenge);
   }
   if (header.boot_id != peer.boot_id) {
     if (now >= std::max({peer.challenge_time + kMinChallengeInterval, peer.placement_mismatch_until,
@@ -449,7 +440,7 @@ bool PeerNetwork::check_membership(NodeIndex sender, const proto::Challenge& cha
   peer.next_placement_hash = 0;
   const DirectoryId& directory_id = store_.get_directory_id();
   if (challenge.placement_hash() != placement.hash) {
-    peer.placement_mismatch_until = context_.now + kMismatchLifetime;
+    peer.placement_mismatch_until = context_.now + kChallengeLifetime;
     if (challenge.previous_placement_hash() == placement.hash &&
         (!directory_id.get_id() || directory_id.matches_claim(challenge.disk()))) {
       peer.next_placement_hash = challenge.placement_hash();
@@ -459,7 +450,7 @@ bool PeerNetwork::check_membership(NodeIndex sender, const proto::Challenge& cha
   }
   if (store_.observe_claim(sender, challenge.disk())) announce_status();
   if (directory_id.matches_peer(sender)) return true;
-  peer.directory_mismatch_until = context_.now + kMismatchLifetime;
+  peer.directory_mismatch_until = context_.now + kChallengeLifetime;
   return false;
 }
 
@@ -503,13 +494,12 @@ void PeerNetwork::handle_challenge(NodeIndex sender, BootId boot_id,
   if (store_.detect_rollback(challenge.seen_position())) listener_.handle_rollback();
   if (challenge.is_answer() && challenge.nonce() == peer.nonce) {
     peer.nonce = context_.random();
-    if (peer.boot_id != boot_id || context_.now > peer.reachable_until + kMinRestoreDuration)
+    if (peer.boot_id != boot_id || context_.now > peer.reachable_until + kPauseThreshold)
       start_witness_timeouts(sender);
 
     const Duration rtt = std::clamp<Duration>(
-        context_.now - context_.start_time - Duration(challenge.send_time_ns()), 0s,
-        kMaxRetransmissionTimeout);
-    if (challenge.wall_time_ms() != 0 && rtt < kMaxRetransmissionTimeout) {
+        context_.now - context_.start_time - Duration(challenge.send_time_ns()), 0s, link::kMaxRtt);
+    if (challenge.wall_time_ms() != 0 && rtt < link::kMaxRtt) {
       const TimePoint time = context_.now - rtt / 2;
       context_.clock.set_peer_time(sender, time, decode_wall_time(challenge.wall_time_ms()));
       if (challenge.majority_time_ms() != 0)

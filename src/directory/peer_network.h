@@ -189,7 +189,5 @@ class PeerNetwork final : private link::EndpointHandler {
 
 // The mask of all slots for PeerNetwork::send_to_slots.
 inline constexpr unsigned kAllSlots = ~0U;
-// Its max_delay for a message that only prevents a retransmission: half of that timeout's margin.
-inline constexpr Duration kReportDelay = 40ms;
 
 }  // namespace listcast::directory

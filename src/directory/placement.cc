@@ -47,6 +47,10 @@ std::optional<ClusterConfig> remove_node(const ClusterConfig& cluster, const std
   return next;
 }
 
+uint64_t compute_placement_hash(const ClusterConfig& cluster) {
+  return hash_placement(list_shard_names(cluster), cluster.directory.generation);
+}
+
 Placement place_shards(const ClusterConfig& cluster, const std::string& own_name) {
   Placement placement;
   for (const auto& node : cluster.directories) placement.node_names.push_back(node.name);
@@ -75,10 +79,6 @@ Placement place_shards(const ClusterConfig& cluster, const std::string& own_name
 }
 
 }  // namespace
-
-uint64_t compute_placement_hash(const ClusterConfig& cluster) {
-  return hash_placement(list_shard_names(cluster), cluster.directory.generation);
-}
 
 Placement Placement::compute(const ReplicaOptions& options, uint64_t removal_base_hash) {
   const ClusterConfig& cluster = *options.cluster;

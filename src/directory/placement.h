@@ -43,7 +43,4 @@ struct Placement {
   std::map<uint64_t, Predecessor> predecessors;
 };
 
-// Returns the Placement::hash of the nodes that run on `cluster`.
-uint64_t compute_placement_hash(const cluster::ClusterConfig& cluster);
-
 }  // namespace listcast::directory

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/assert.h"
 #include "directory/call_events.h"
 #include "directory/fair_share.h"
 
@@ -12,9 +13,6 @@ using membership::RefusalReason;
 using Kind = Operation::Kind;
 using Status = OperationResult::Status;
 
-// A request that no accept has carried by then is refused, in time for the client to report the
-// refusal within its own 3 s.
-constexpr Duration kRefusalTimeout = 2s;
 // A request that an accept has carried or another proposer has delayed has time for several
 // conflicts at a 340 ms round trip.
 constexpr Duration kUnknownTimeout = 4500ms;
@@ -28,10 +26,9 @@ constexpr Duration kProgressCheckInterval = 200ms;
 // A proposer waits for another one's rounds for at most this many retransmission timeouts.
 constexpr int kMaxDeferralFactor = 4;
 // Whatever the round trip, that leaves its requests time for a conflict and a prepare.
-constexpr Duration kMaxDeferral = kRefusalTimeout / 2;
+constexpr Duration kMaxDeferral = kProcessingTimeout / 2;
 // Exceeds the ballots that all nodes use while a prepare is in transit.
 constexpr uint64_t kCounterLead = 1 << 12;
-constexpr int kMaxMinorityRetransmissionCount = 1;
 
 bool is_read_only(Kind kind) {
   return kind == Kind::kRead || kind == Kind::kCompare;
@@ -47,7 +44,7 @@ uint64_t get_committed_version(Shard& shard, const std::string& call_name) {
 TimePoint Proposer::Request::get_expiry_time() const {
   return arrival_time + (was_carried || has_met_competitor || stage == Stage::kCommitted
                              ? kUnknownTimeout
-                             : kRefusalTimeout);
+                             : kProcessingTimeout);
 }
 
 Proposer::Priority Proposer::get_priority(Kind kind) {
@@ -141,6 +138,7 @@ void Proposer::advance_call(Call& call) {
   });
   if (call.round && !has_open_request) end_round(call, nullptr);
   if (call.requests.empty()) {
+    LISTCAST_ASSERT(!call.round);
     calls_.erase(calls_.find(call.name));
     return;
   }
@@ -170,6 +168,7 @@ bool Proposer::is_ready_to_report(const Call& call, const Request& request) {
 }
 
 void Proposer::complete_requests(Call& call) {
+  LISTCAST_ASSERT(call.requests.size() <= operation_count_);
   // Without a majority, the client is better off at another replica.
   const bool has_majority = network_.has_majority(*call.shard);
   operation_count_ -= std::erase_if(call.requests, [&](Request& request) {
@@ -214,6 +213,7 @@ void Proposer::try_start_round(Call& call) {
   // The counter of a distant node lags, so a busy proposer would outbid each of its prepares.
   if (std::exchange(call.was_prepare_rejected, false) && lead_limiter_.try_consume(context_.now))
     store_.observe_counter(store_.get_counter() + kCounterLead);
+  LISTCAST_ASSERT(!call.round);
   window_.add_round();
   Round& round = call.round.emplace(
       Round{is_read ? proto::READ : proto::PREPARE, store_.make_ballot(), context_.now});
@@ -330,14 +330,14 @@ bool Proposer::has_undated_events(const Call& call, const Round& round) const {
          !round.value->events().empty() &&
          get_committed_version(*call.shard, call.name) < round.value->version() &&
          round.value->last_event_ms() <
-             (context_.get_wall_time() - kRefusalTimeout).time_since_epoch() / 1ms;
+             (context_.get_wall_time() - kProcessingTimeout).time_since_epoch() / 1ms;
 }
 
 // A member may reach only a replica outside the quorum. So may the proposer of old events, which
 // alone knows whether they were ever saved.
 bool Proposer::awaits_minority(const Call& call, const Round& round) const {
   return (round.silence > 0s || has_undated_events(call, round)) &&
-         round.retransmission_count < kMaxMinorityRetransmissionCount &&
+         round.retransmission_count == 0 &&
          round.tally.get_voter_count() <= network_.count_voting_peers(*call.shard);
 }
 
@@ -405,6 +405,7 @@ void Proposer::redate_uncommitted_events(const Call& call, Round& round) const {
 }
 
 void Proposer::begin_accept(Call& call, Round& round) {
+  LISTCAST_ASSERT(round.ballot.boot_id != 0 && round.ballot.counter <= store_.get_counter());
   // Versions are ballot counters, and have to increase.
   if (std::max(round.accepted.counter, round.purge_floor) >= round.ballot.counter) {
     return abort_round(call);
@@ -445,6 +446,8 @@ void Proposer::begin_accept(Call& call, Round& round) {
 }
 
 void Proposer::finish_accept(Call& call, Round& round) {
+  LISTCAST_ASSERT(round.phase == proto::ACCEPT && round.value &&
+                  round.tally.has_quorum(*call.shard));
   const CommitPointer commit =
       learner_.publish_value(*call.shard, call.name, round.ballot, round.value);
   const bool has_waiting_change = std::ranges::any_of(call.requests, [](const Request& request) {
@@ -481,6 +484,7 @@ void Proposer::end_round(Call& call, const CommitPointer& commit) {
     store_.abandon_ballot(*call.shard, call.name, call.round->ballot,
                           call.round->uncommitted_version);
   }
+  LISTCAST_ASSERT(call.round);
   call.round.reset();
   window_.remove_round();
   call.action_time = context_.now;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "base/assert.h"
 #include "base/mix_bits.h"
 #include "directory/call_record.h"
 #include "directory/handover.h"
@@ -18,14 +19,13 @@ constexpr std::string_view kCallKeyPrefix = "call/";
 constexpr uint64_t kCeilingStep = 1 << 20;
 constexpr size_t kMaxWaitingCallbackCount = 100'000;
 constexpr Duration kIdleWriteInterval = 1s;
-// With a join's round trips, a longer write exceeds the 3 s in which a client reports an outcome.
-constexpr Duration kMaxWriteDelay = 2s;
 
 std::string make_shard_key(uint32_t index) {
   return fmt::format("shard/{}", index);
 }
 
 void replace_value(NodeContext& context, Register& entry, ValuePointer value) {
+  LISTCAST_ASSERT(!entry.has_members() || context.live_call_count > 0);
   if (entry.has_members()) --context.live_call_count;
   if (!entry.value || !value || entry.value->version() != value->version())
     entry.value_time = context.now;
@@ -274,6 +274,7 @@ void RegisterStore::adopt_value(Shard& shard, const std::string& call_name, Ball
 }
 
 void RegisterStore::record_vote(Shard& shard, const std::string& call_name, Register& entry) {
+  LISTCAST_ASSERT(entry.accepted.counter <= counter_);
   if (std::exchange(entry.vote_counter, entry.accepted.counter) != entry.accepted.counter)
     mark_dirty(shard, call_name);
 }
@@ -330,6 +331,7 @@ void RegisterStore::raise_purge_floor(Shard& shard, uint64_t purge_floor) {
 
 void RegisterStore::replace_content(Shard& shard, const ShardContent& content,
                                     proto::Timeline timeline) {
+  LISTCAST_ASSERT(shard.is_local() && !shard.is_recovered);
   for (auto& [call_name, entry] : shard.registers) {
     const auto value = content.values.find(call_name);
     if (!entry.value || (value != content.values.end() && value->second.first == entry.accepted))
@@ -376,6 +378,7 @@ void RegisterStore::revoke_recovery(Shard& shard) {
 }
 
 void RegisterStore::mark_recovered(Shard& shard, std::function<void()> handle_recovered) {
+  LISTCAST_ASSERT(!shard.is_recovered && shard.timeline.is_intact() && directory_id_.get_id());
   // The copies stand in for the votes that this replica may have lost.
   for (auto& [call_name, entry] : shard.registers) record_vote(shard, call_name, entry);
   is_stored_as_recovered_[shard.index] = true;
@@ -435,7 +438,7 @@ Duration RegisterStore::get_write_delay() const {
 }
 
 bool RegisterStore::is_disk_stalled() const {
-  return get_write_delay() > kMaxWriteDelay;
+  return get_write_delay() > kProcessingTimeout;
 }
 
 void RegisterStore::handle_timeout() {
@@ -501,6 +504,7 @@ void RegisterStore::start_batch() {
 }
 
 void RegisterStore::handle_write_completion(uint64_t sequence) {
+  LISTCAST_ASSERT(sequence <= started_sequence_);
   // Only one batch is in progress at a time.
   if (sequence <= completed_sequence_) return;
   completed_sequence_ = started_sequence_;

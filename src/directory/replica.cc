@@ -22,10 +22,6 @@
 namespace listcast::directory {
 namespace {
 
-// Timers run several times a second, so a longer gap between two calls means that the process was
-// paused.
-constexpr Duration kPauseThreshold = 4s;
-
 ReplicaOptions check_keys(ReplicaOptions options) {
   const cluster::ClusterKeys& keys = options.keys;
   if (keys.token.empty() || keys.ticket.empty() || keys.directory_link.empty() ||
@@ -124,7 +120,7 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
         anti_entropy_(context_, store_, network_),
         learner_(context_, store_, network_, *this),
         proposer_(context_, store_, network_, learner_),
-        archive_(context_, network_, proposer_),
+        archive_(context_, proposer_),
         purger_(context_, store_, network_, acceptor_, proposer_),
         outbox_(context_, network_, proposer_),
         empty_calls_(context_, proposer_),

@@ -10,8 +10,7 @@ namespace {
 
 // At this count they move to the archive, which leaves time for the kicks that follow.
 constexpr int kArchiveThreshold = 32;
-constexpr int kLateArchiveThreshold = 52;
-constexpr int kMaxRevocationCount = kLateArchiveThreshold + kMaxCallSize;
+constexpr int kMaxRevocationCount = 52 + kMaxCallSize;
 constexpr uint64_t kAllIdentities = 0;
 
 int64_t to_unix_milliseconds(WallTime time) {
@@ -72,7 +71,8 @@ bool exceeds_default_revocation(const proto::TokenTimes& times, const Revocation
 }
 
 bool has_revocation_space(const proto::CallValue& value, uint64_t identity_hash) {
-  return value.revocations_size() < kLateArchiveThreshold ||
+  // The rest is reserved for the kicks of members, which are never refused.
+  return std::cmp_less(value.revocations_size() + kMaxCallSize, kMaxRevocationCount) ||
          std::ranges::count(value.revocations(), identity_hash, &proto::Revocation::identity_hash) >
              0;
 }
@@ -127,11 +127,9 @@ uint64_t find_archive_version(const proto::CallValue& value, const proto::TokenT
   return value.revocations(0).archive_version();
 }
 
-std::vector<proto::Revocation> select_archived_revocations(const proto::CallValue& value,
-                                                           bool is_postponed) {
+std::vector<proto::Revocation> select_archived_revocations(const proto::CallValue& value) {
   std::vector<proto::Revocation> selected;
-  if (value.revocations_size() < (is_postponed ? kLateArchiveThreshold : kArchiveThreshold))
-    return selected;
+  if (value.revocations_size() < kArchiveThreshold) return selected;
   for (const proto::Revocation& revocation : value.revocations()) {
     if (revocation.identity_hash() != kAllIdentities) selected.push_back(revocation);
   }

@@ -39,10 +39,8 @@ bool precedes_restore(const proto::TokenTimes& token, int64_t min_issue_time_ms,
                       const RevocationClock& clock);
 // Returns the version of the call's archive if that may revoke `token`, and otherwise 0.
 uint64_t find_archive_version(const proto::CallValue& value, const proto::TokenTimes& token);
-// Returns the revocations that should move to the archive now, if any. With `is_postponed`, they
-// move only when the call has little space left.
-std::vector<proto::Revocation> select_archived_revocations(const proto::CallValue& value,
-                                                           bool is_postponed);
+// Returns the revocations that should move to the archive now, if any.
+std::vector<proto::Revocation> select_archived_revocations(const proto::CallValue& value);
 // Erases those of `archived` that no later kick has extended.
 void erase_archived_revocations(proto::CallValue& value,
                                 const std::vector<proto::Revocation>& archived, uint64_t version);

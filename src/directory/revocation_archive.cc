@@ -64,16 +64,7 @@ void RevocationArchive::submit_kick(Shard& shard, const std::string& call_name,
 // What fails to move stays in the call, and moves after a later kick.
 void RevocationArchive::archive_revocations(Shard& shard, const std::string& call_name,
                                             const proto::CallValue& value) {
-  // A replica of release 0.4.0, which sends no time, reads no archive and takes its bound in the
-  // call for a revocation of every identity.
-  bool has_unheard_replica = false;
-  for (const NodeIndex node : shard.nodes) {
-    if (node == context_.placement.own_node || context_.clock.has_peer_time(node)) continue;
-    if (network_.get_boot_id(node) != 0) return;
-    has_unheard_replica = true;
-  }
-  const std::vector<proto::Revocation> revocations =
-      select_archived_revocations(value, has_unheard_replica);
+  const std::vector<proto::Revocation> revocations = select_archived_revocations(value);
   if (revocations.empty() || !active_calls_.insert(call_name).second) return;
   struct Progress {
     size_t pending_count = 0;

@@ -10,8 +10,8 @@ namespace listcast::directory {
 // which is read before a token that is no newer than the latest of them is accepted.
 class RevocationArchive {
  public:
-  RevocationArchive(NodeContext& context, const PeerNetwork& network, Proposer& proposer)
-      : context_(context), network_(network), proposer_(proposer) {}
+  RevocationArchive(NodeContext& context, Proposer& proposer)
+      : context_(context), proposer_(proposer) {}
 
   // Like Proposer::submit_operation, for any operation that may present a token or revoke one.
   void submit_operation(Shard& shard, const std::string& call_name, Operation operation,
@@ -30,7 +30,6 @@ class RevocationArchive {
                        ResultCallback handle_result);
 
   NodeContext& context_;
-  const PeerNetwork& network_;
   Proposer& proposer_;
   TimerQueue<std::function<void()>> tasks_;
   // The calls whose revocations this node is moving.

@@ -2,7 +2,8 @@
 
 #include <algorithm>
 
-#include "base/time.h"
+#include "base/assert.h"
+#include "directory/timing.h"
 
 namespace listcast::directory {
 
@@ -14,11 +15,14 @@ class RoundWindow {
  public:
   bool is_full() const { return round_count_ >= size_; }
   void add_round() { ++round_count_; }
-  void remove_round() { --round_count_; }
+  void remove_round() {
+    LISTCAST_ASSERT(round_count_ > 0);
+    --round_count_;
+  }
 
   // A phase that needs no disk write took `duration`, and would take at most `base_rtt` if idle.
   void record_phase(TimePoint now, Duration duration, Duration base_rtt) {
-    if (duration <= base_rtt + kMaxQueueDelay) {
+    if (duration <= base_rtt + kMaxMessageDelay) {
       size_ = std::min(size_ + kIncrease, kMaxSize);
     } else if (now - duration >= decrease_time_) {
       // Only a phase that began after the last decrease can show that it was not enough.
@@ -28,8 +32,6 @@ class RoundWindow {
   }
 
  private:
-  // Half the margin of the retransmission timeout.
-  static constexpr Duration kMaxQueueDelay = 40ms;
   static constexpr double kIncrease = 0.25;
   static constexpr double kDecreaseFactor = 0.7;
   // At a 340 ms round trip these allow 190 and 12,000 changed calls per second.

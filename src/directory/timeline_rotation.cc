@@ -6,11 +6,7 @@
 #include "directory/timeline.h"
 
 namespace listcast::directory {
-namespace {
-
-constexpr Duration kUpgradeCheckInterval = 100ms;
-
-}  // namespace
+namespace {}  // namespace
 
 TimelineRotation::TimelineRotation(NodeContext& context, RegisterStore& store, PeerNetwork& network)
     : context_(context), store_(store), network_(network), upgrade_check_time_(context.now) {}
@@ -95,7 +91,7 @@ void TimelineRotation::handle_timeout() {
 }
 
 void TimelineRotation::rotate_derived_timelines() {
-  upgrade_check_time_ = context_.now + kUpgradeCheckInterval;
+  upgrade_check_time_ = context_.now + kChallengeInterval;
   for (const Shard& shard : context_.shards) {
     if (!shard.is_recovered) continue;
     if (is_rotation_complete(shard)) cancel_rotation(shard);

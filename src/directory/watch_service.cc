@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/assert.h"
 #include "directory/call_record.h"
 #include "directory/fair_share.h"
 #include "membership/protocol.h"
@@ -23,7 +24,6 @@ constexpr double kMaxTimedPushesPerSecond = 40'000;
 // A push counts this many times while the node is behind its socket. Otherwise late
 // acknowledgements cause repetitions, which delay the acknowledgements further.
 constexpr double kBackloggedPushCost = 5;
-constexpr double kMaxTimedPushBurst = 256;
 // A commit follows its accept within one round trip, and a resend within another. After that the
 // proposer is presumed dead.
 constexpr Duration kRepairDelay = 900ms;
@@ -65,7 +65,7 @@ WatchService::WatchService(NodeContext& context, RegisterStore& store, PeerNetwo
       proposer_(proposer),
       presence_(presence),
       expiry_(expiry),
-      push_limiter_(kMaxTimedPushesPerSecond, kMaxTimedPushBurst) {}
+      push_limiter_(kMaxTimedPushesPerSecond, kMaxTimerBurst) {}
 
 void WatchService::handle_poll(ClientSession& client, const membership::proto::Request& request) {
   const TimePoint now = context_.now;
@@ -127,6 +127,7 @@ bool WatchService::add_watcher(Call& call, ClientSession& client, const Register
       return false;
     }
   }
+  LISTCAST_ASSERT(client.shard != nullptr && !watchers_.contains(client.id));
   call.watchers.push_back(&client);
   watchers_[client.id] = &client;
   return client.is_watching = true;
@@ -136,6 +137,7 @@ void WatchService::remove_watcher(ClientSession& client) {
   if (!client.is_watching) return;
   watchers_.erase(client.id);
   const auto call = calls_.find(client.call_name);
+  LISTCAST_ASSERT(call != calls_.end());
   std::erase(call->second.watchers, &client);
   report_delivery(*client.shard, client.call_name, call->second);
   if (call->second.watchers.empty()) calls_.erase(call);
@@ -356,7 +358,7 @@ void WatchService::report_delivery(const Shard& shard, const std::string& call_n
     if (client->roster_version != 0) delivery.add_incarnations(client->incarnation);
   }
   network_.send_to_slots(shard, shard.get_peer_slots(), MessageType::kDelivery, delivery,
-                         kReportDelay);
+                         kMaxMessageDelay);
 }
 
 void WatchService::schedule_repair(const std::string& call_name, Call& call, TimePoint time) {
@@ -371,6 +373,7 @@ void WatchService::repair_commit(const std::string& call_name) {
   if (iterator == calls_.end()) return;
   Call& call = iterator->second;
   call.is_repair_scheduled = false;
+  LISTCAST_ASSERT(!call.watchers.empty());
   Shard& shard = *call.watchers.front()->shard;
   const Register* entry = shard.find_register(call_name);
   const bool has_value = entry != nullptr && entry->value != nullptr;

@@ -21,6 +21,10 @@ inline constexpr Duration kHeardDuration = 30s;
 // that watch and does not poll again.
 inline constexpr Duration kEarlyWatchLifetime = 2s;
 
+// A client reports the outcome of a request, or that it is unknown, within this time. A join at a
+// 340 ms round trip takes 1.4 s: handshake, request and two majority round trips.
+inline constexpr Duration kOutcomeTimeout = 3s;
+
 // A replica closes a session that is silent for this long. Reconnecting takes two round trips.
 inline constexpr Duration kSilenceTimeout = 3min;
 // How often a client retries a silent replica, and a replica a member that lacks a change. With the

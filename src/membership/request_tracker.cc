@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <set>
 
+#include "membership/protocol.h"
+
 namespace listcast::membership {
 namespace {
 
-// A join at a 340 ms round trip takes 1.4 s: handshake, request and two majority round trips.
-constexpr Duration kOutcomeTimeout = 3s;
 // A join whose attempts were all refused starts no new one after this time, so that its outcome is
 // known by kOutcomeTimeout.
 constexpr Duration kJoinRetryTimeout = 2400ms;

@@ -11,7 +11,7 @@
 namespace listcast::monitor {
 
 // Which members are browsers, and which gateway served each of them when. A relay names a gateway
-// only in its verdicts, and one of release 0.4.0 never. Times are Unix seconds on the monitor's
+// only in its verdicts. Times are Unix seconds on the monitor's
 // clock. Thread-safe.
 class BrowserIndex {
  public:

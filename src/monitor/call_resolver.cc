@@ -31,13 +31,12 @@ std::vector<uint32_t> list_members(const json& event) {
   return members;
 }
 
-// Returns the calls in the form of parse_call_names. A directory of release 0.4.0 lists no
-// departures and no former members.
+// Returns the calls in the form of parse_call_names.
 json fetch_calls(const admin::AdminClient& client, const admin::QueryParameters& query) {
   json calls = client.get_json("/v1/call-instances", query).at("calls");
   const double now = read_unix_seconds();
   for (json& call : calls) {
-    for (json& departure : call.emplace("departures", json::array()).first.value()) {
+    for (json& departure : call.at("departures")) {
       departure["left_at"] = now - departure.at("age_s").get<double>();
     }
   }

@@ -35,28 +35,6 @@ std::string describe_load(const cluster::NodeSummary& node, const json& status) 
   return fmt::format("http://{}/", node.admin_address.to_string());
 }
 
-// A gateway of release 0.3.0 accepts only the admin token. Any gateway could claim that release to
-// obtain the token, so this reads public routes only. Returns nullopt for any other node.
-std::optional<NodeReport> inspect_legacy_gateway(const cluster::NodeSummary& node) {
-  if (node.kind != "gateway") return std::nullopt;
-  const admin::AdminClient client{node.admin_address.get_host(), node.admin_address.port};
-  const auto fetch_response = [&](const char* path) {
-    return client.send_request(admin::Method::kGet, path);
-  };
-  try {
-    if (fetch_response("/v1/verdicts").status != 404) return std::nullopt;
-    const std::string metrics = fetch_response("/metrics").body;
-    const std::string detail = "release 0.3.0: its cluster and keys files cannot be checked";
-    if (metrics.find("\nlistcast_gateway_draining 1") != std::string::npos) {
-      return NodeReport{"draining", detail};
-    }
-    if (metrics.find("\nlistcast_gateway_draining 0") == std::string::npos) return std::nullopt;
-    return NodeReport{fetch_response("/readyz").status == 200 ? "ready" : "not-ready", detail};
-  } catch (const admin::HttpError& error) {
-    return NodeReport{"unreachable", error.what()};
-  }
-}
-
 }  // namespace
 
 json send_node_request(const cluster::NodeSummary& node, const cluster::ClusterKeys& keys,
@@ -80,8 +58,7 @@ NodeReport inspect_node(const cluster::NodeSummary& node, const LocalFiles& file
       return client.get_json("/v1/status", {{"links", "0"}});
     });
   } catch (const admin::HttpError& error) {
-    if (error.get_status() != 401) return {"unreachable", error.what()};
-    return inspect_legacy_gateway(node).value_or(NodeReport{"unauthorized", error.what()});
+    return {error.get_status() == 401 ? "unauthorized" : "unreachable", error.what()};
   }
   if (status.at("name") != node.name) {
     return {"unreachable", fmt::format("{} answers at this address", status.at("name").dump())};

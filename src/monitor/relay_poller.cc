@@ -213,9 +213,8 @@ void RelayPoller::poll_relay() {
     report_.total_verdict_count = report_.omitted_verdict_count = 0;
     report_.answering_since = read_unix_seconds();
     const auto* http_error = dynamic_cast<const admin::HttpError*>(&error);
-    // The gateway runs, but has another key, or is of release 0.3.0 and has no verdicts.
-    report_.rejects_polls = is_gateway_ && http_error != nullptr &&
-                            (http_error->get_status() == 401 || http_error->get_status() == 404);
+    // The gateway runs, but has another key.
+    report_.rejects_polls = is_gateway_ && http_error != nullptr && http_error->get_status() == 401;
     if (report_.rejects_polls) return outages_.record_rejection(read_unix_seconds());
     if (!is_gateway_) shared_->links.record_failure(name_);
     outages_.record_failure(

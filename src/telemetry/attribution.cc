@@ -17,10 +17,6 @@ constexpr int64_t kFirstSampleSeconds = 2;
 // A verdict survives one late sampling round.
 constexpr Duration kVerdictTimeout = 1200ms;
 
-// Home links are limited by attachments, and must never crowd out the relay's other verdicts, so
-// only ended verdicts have a limit of their own.
-constexpr size_t kMaxEndedVerdictCount = 1024;
-
 DropReason get_overflow_reason(const Hop& hop) {
   return hop.is_client() ? DropReason::kClientSocketOverflow : DropReason::kPeerSocketOverflow;
 }
@@ -57,7 +53,9 @@ std::optional<StreamLoss> Attribution::WorstStream::get_loss(TimePoint now) cons
 Attribution::Attribution(RelayId relay, Duration gap_delay)
     : relay_(relay),
       gap_delay_(gap_delay),
-      verdicts_(kVerdictTimeout, SIZE_MAX, kMaxEndedVerdictCount) {}
+      // Home links are limited by attachments, and must never crowd out the relay's other verdicts,
+      // so only ended verdicts have a limit of their own.
+      verdicts_(kVerdictTimeout, SIZE_MAX, kMaxEndedEpisodeCount) {}
 
 VerdictDetail* Attribution::raise_verdict(TimePoint now, const VerdictKey& key,
                                           const Evidence& evidence, const LossPeriod& loss) {

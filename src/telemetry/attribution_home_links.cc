@@ -4,9 +4,6 @@
 namespace listcast::telemetry {
 namespace {
 
-// Clients leave an overloaded relay within this time, and their sessions then look like dead links.
-constexpr Duration kFailoverDuration = 5s;
-
 // Returns the direction of a failed home link that is silent.
 std::optional<Silence> find_silence(TimePoint now, const LinkOutageDetector::Outage& outage,
                                     TimePoint peer_deadline) {

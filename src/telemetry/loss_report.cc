@@ -1,16 +1,14 @@
 #include "telemetry/loss_report.h"
 
+#include "telemetry/api_format.h"
+
 namespace listcast::telemetry {
 namespace {
 
-constexpr size_t kMaxVarintSize = 10;
 constexpr size_t kMaxHeaderSize = 2 * kMaxVarintSize + 2;
 constexpr size_t kMaxFlowSize = sizeof(MemberId) + sizeof(TrackId) + 8 * kMaxVarintSize;
 // Keeps the counts exact in JSON and SQLite.
 constexpr uint64_t kMaxCount = uint64_t{1} << 53;
-constexpr Duration kAgeUnit = 100ms;
-constexpr uint64_t kMaxAge = 24h / kAgeUnit;
-constexpr uint64_t kMaxOutageSeconds = UINT32_MAX;
 
 void write_count(ByteWriter& writer, const LossCount& count) {
   writer.write_varint(count.sent);
@@ -22,7 +20,8 @@ LossCount read_count(ByteReader& reader) {
 }
 
 Duration read_age(ByteReader& reader) {
-  return static_cast<int64_t>(std::min(reader.read_varint(), kMaxAge)) * kAgeUnit;
+  return static_cast<int64_t>(std::min<uint64_t>(reader.read_varint(), kMaxEventAge / kAgeUnit)) *
+         kAgeUnit;
 }
 
 bool is_valid_flow(const FlowLoss& flow) {
@@ -72,7 +71,7 @@ std::optional<LossReport> parse_loss_report(ByteView record) {
   report.video_outages.resize(outage_count);
   for (VideoOutage& outage : report.video_outages)
     outage = {reader.read<MemberId>(), reader.read<TrackId>(),
-              std::min(reader.read_varint(), kMaxOutageSeconds)};
+              std::min(reader.read_varint(), kMaxCount)};
   if (!reader.is_valid() || !std::ranges::all_of(report.flows, is_valid_flow)) return std::nullopt;
   return report;
 }

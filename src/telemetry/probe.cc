@@ -6,7 +6,6 @@ namespace {
 constexpr uint8_t kCountedFlag = 1;
 constexpr uint8_t kCongestionFlag = 4;
 constexpr Duration kDelayUnit = 50us;
-constexpr Duration kAgeUnit = 100ms;
 constexpr size_t kClientFailoverSize = 5;
 
 void write_loss_count(ByteWriter& writer, const LossCount& count) {

@@ -18,6 +18,11 @@ constexpr Duration get_probe_interval(bool is_video) {
   return is_video ? 1s : 2s;
 }
 
+// Returns how long the probes of any track can be apart if `lost_count` in a row are lost.
+constexpr Duration get_max_probe_gap(int lost_count) {
+  return (lost_count + 1) * get_probe_interval(/*is_video=*/false) + kSampleInterval;
+}
+
 // In the sequence field of a client's probe: the client has video that it sends to nobody. Release
 // 0.5.0 has other uses for the lower bits.
 inline constexpr uint64_t kWithheldVideoFlag = 4;

@@ -6,9 +6,7 @@ namespace listcast::telemetry {
 namespace {
 
 // A path outlives two lost audio probes.
-constexpr Duration kPathTimeout = 6500ms;
-// Senders list a failed primary until they learn the new locator; pauses in that are one failover.
-constexpr Duration kFailoverTimeout = 5s;
+constexpr Duration kPathTimeout = get_max_probe_gap(2);
 
 }  // namespace
 
@@ -19,7 +17,7 @@ RelayTelemetry::RelayTelemetry(const TelemetryOptions& options)
       shared_(options.shared ? options.shared : std::make_shared<SharedAttribution>(options.relay)),
       attribution_(shared_->attribution),
       receivers_(options.relay),
-      failovers_(kFailoverTimeout, kMaxActiveEpisodeCount, kMaxEndedEpisodeCount) {}
+      failovers_(kFailoverDuration, kMaxActiveEpisodeCount, kMaxEndedEpisodeCount) {}
 
 void RelayTelemetry::count_repaired(TimePoint now, const StreamId& id, RelayId neighbor) {
   const auto entry = paths_.find({id, neighbor});
@@ -59,7 +57,7 @@ std::optional<ReceivedProbe> RelayTelemetry::receive_probe(TimePoint now, const 
   StreamPath& path = *entry->second;
   ReceivedProbe probe{now, id, streams_.find_or_insert(id), &path};
   // The stream has been elsewhere, so drops since its last probe here are not recent.
-  if (now - path.probe_time > kMaxProbeGap) {
+  if (now - path.probe_time > get_max_probe_gap(1)) {
     path.previous.reset();
     path.pending_packet_count = 0;
   }

@@ -63,6 +63,9 @@ struct VerdictDetail {
 };
 using Verdict = Episode<VerdictKey, VerdictDetail>;
 
+// Clients leave a failed or overloaded relay, and their senders learn of that, within this time.
+// Their old sessions meanwhile look like dead links, and pauses within it are one failover.
+inline constexpr Duration kFailoverDuration = 5s;
 // Of one thread's degradations, and of its failovers.
 inline constexpr size_t kMaxActiveEpisodeCount = 4096;
 inline constexpr size_t kMaxEndedEpisodeCount = 1024;

@@ -11,9 +11,6 @@
 
 namespace listcast::telemetry {
 
-// Spans one lost audio probe.
-inline constexpr Duration kMaxProbeGap = 4500ms;
-
 // The counters that one probe compares, upstream's and this relay's.
 struct ProbeReading {
   BranchCounters upstream;

@@ -14,6 +14,8 @@ namespace listcast::telemetry {
 // The period of the relay's sampling round: count_dropped for its sockets, then sample_link for
 // every neighbor and every client that has sent or had media, then handle_timeout.
 inline constexpr Duration kSampleInterval = 500ms;
+// The unit of the ages in probes and in loss reports.
+inline constexpr Duration kAgeUnit = 100ms;
 
 struct Period {
   TimePoint start;

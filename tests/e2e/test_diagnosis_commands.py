@@ -1,9 +1,6 @@
 """`trace`, `loss list` and `call history` never report missing data as the absence of a fault."""
 
-import http.server
-import json
 import signal
-import threading
 import time
 from pathlib import Path
 from typing import Any, Callable
@@ -340,35 +337,6 @@ def test_history_is_incomplete_while_a_row_lacks_the_name_of_its_call(
     cluster.stop_node(directory["name"])
     cluster.start_node("monitor-0")
     wait_until(is_reported)
-
-
-def test_loss_list_accepts_a_monitor_that_reports_no_node_count(
-    make_cluster: Callable[..., Cluster]
-) -> None:
-    response = {"time": 1, "total_count": 0, "omitted_count": 0, "matching_count": 0,
-                "verdicts": []}
-
-    class OldMonitor(http.server.BaseHTTPRequestHandler):
-        def do_GET(self) -> None:
-            self.send_response(200)
-            self.end_headers()
-            self.wfile.write(json.dumps(response).encode())
-
-    cluster = make_cluster(site_count=1, relays_per_site=2, replica_count=1)
-    [host] = cluster.allocate_hosts(1)
-    with http.server.HTTPServer((host, 0), OldMonitor) as server:
-        with cluster.cluster_file.open("a") as file:
-            file.write('\n[[monitors]]\nname = "monitor-1"\n'
-                       f'admin_address = "{host}:{server.server_port}"\n')
-        for name in ("monitor-0", RELAY):
-            cluster.start_node(name)
-        cluster.wait_until_ready("monitor-0")
-        wait_until(lambda: cluster.fetch_json("monitor-0", "/v1/verdicts")["polled_node_count"])
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        try:
-            assert cluster.run_json("loss", "list", exit_code=None) == response
-        finally:
-            server.shutdown()
 
 
 def test_monitor_exports_zeros_only_while_all_shards_are_available(

@@ -38,7 +38,7 @@ function requestLeave(
       const message = JSON.parse(data) as GatewayMessage;
       const outcome = message.type === "error" ? message.code : message.type;
       if (["left", "removed", "replaced"].includes(outcome)) finishAttempt("saved");
-      // A gateway of release 0.4.0 does not know `cancel_join`.
+      // A refused cancellation, as with an invalid token, is final.
       const refusesCancellation = message.type === "error" && message.request === "cancel_join";
       if (outcome === "invalid_record" || refusesCancellation) finishAttempt("refused");
     };

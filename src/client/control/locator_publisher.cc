@@ -32,7 +32,7 @@ bool can_republish_address(const cluster::ClusterConfig& cluster, const PeerTabl
       // A joiner knows no alternate address, and has been saved in the directory's IP version.
       if (!peer.channel.has_peer_state()) return true;
     } else if (changes_version && peer.channel.has_peer_state()) {
-      // Release 0.4.0 announces no alternate address, and tries only the published one.
+      // A peer without an alternate address reaches only the published one's IP version.
       needs_own_version |= !peer.remote_state.has_alternate_address();
     }
   }

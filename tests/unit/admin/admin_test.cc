@@ -93,7 +93,7 @@ TEST_F(AdminTest, ClientNeverSendsItsTokenAndItsRequestsCannotBeReplayed) {
       "HTTP/1.1 401");
 }
 
-TEST(AdminClientTest, SendsOnlyAnEarlierReleasesTokenToAServerWithoutSignatures) {
+TEST(AdminClientTest, SendsNoTokenToAServerWithoutSignatures) {
   http::Server server({});
   server.add_route({.pattern = "/"}, [](const HttpRequest& request) {
     const std::string token(get_bearer_token(request));
@@ -109,7 +109,7 @@ TEST(AdminClientTest, SendsOnlyAnEarlierReleasesTokenToAServerWithoutSignatures)
   const std::string token = cluster::generate_keys(random).admin.front();
   EXPECT_EQ(fetch_token(token), "");
   EXPECT_EQ(fetch_token(cluster::derive_gateway_key(token)), "");
-  EXPECT_EQ(fetch_token("0123abcd"), "0123abcd");
+  EXPECT_EQ(fetch_token("0123abcd"), "");
 }
 
 TEST(SignatureVerifierTest, AcceptsASignatureOnlyForItsRequestAndUntilItsNonceExpires) {

@@ -114,8 +114,7 @@ TEST_F(IdentityTest, ManyKicksRevokeNoOtherIdentitysToken) {
   EXPECT_EQ(try_join(readmitted_token), RefusalReason::kNone);
 }
 
-// The silent replica may run release 0.4.0, which misreads a call that has an archive.
-TEST_F(IdentityTest, RevocationsMoveToTheArchiveLateBesideAReplicaOfUnknownRelease) {
+TEST_F(IdentityTest, RevocationsMoveToTheArchiveBesideAReplicaThatWasNeverHeard) {
   network.delay = 1ms;
   start_cluster();
   for (size_t index = 0; index < nodes.size(); ++index) kill_node(index);
@@ -126,7 +125,7 @@ TEST_F(IdentityTest, RevocationsMoveToTheArchiveLateBesideAReplicaOfUnknownRelea
   const std::string invited_token = make_token("invited");
   for (int index = 0; index < 80; ++index) {
     if (index == 50) {
-      EXPECT_EQ(get_status(0).record_count, 1);
+      EXPECT_GT(get_status(0).record_count, 1);
     }
     join(std::to_string(index));
     kick_member(std::to_string(index));

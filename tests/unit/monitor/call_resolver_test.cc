@@ -24,7 +24,10 @@ TEST(CallResolverTest, UnknownMemberCausesOneImmediateLookup) {
   directory.add_route(admin::Method::kGet, "/v1/call-instances", [&](const admin::HttpRequest&) {
     const int id = roster_member;
     const json member = {{"id", id}, {"identity", "m" + std::to_string(id)}};
-    const json call = {{"call_id", "07"}, {"name", "standup"}, {"members", json::array({member})}};
+    const json call = {{"call_id", "07"},
+                       {"name", "standup"},
+                       {"members", json::array({member})},
+                       {"departures", json::array()}};
     return admin::make_json_response({{"calls", json::array({call})}});
   });
   const ClusterAccess access = start_directory(directory);
@@ -53,7 +56,7 @@ TEST(CallResolverTest, UnknownMemberCausesOneImmediateLookup) {
 }
 
 TEST(CallResolverTest, FormerMembersWithoutEventsDisplaceNoIdentity) {
-  json call = {{"call_id", "07"}, {"name", "standup"}};
+  json call = {{"call_id", "07"}, {"name", "standup"}, {"departures", json::array()}};
   for (size_t id = 1; id <= 2 * kMaxMembersPerCall; ++id) {
     call[id == 1 ? "members" : "former_members"].push_back({{"id", id}, {"identity", "name"}});
   }
@@ -81,7 +84,10 @@ TEST(CallResolverTest, CallIsUnknownOnlyIfTheDirectoryHasAnswered) {
   admin::AdminServer directory({});
   directory.add_public_route("/v1/call-instances", [&](const admin::HttpRequest&) {
     if (!is_available) throw admin::HttpError(503, "unavailable");
-    const json call = {{"call_id", "07"}, {"name", "standup"}, {"members", json::array()}};
+    const json call = {{"call_id", "07"},
+                       {"name", "standup"},
+                       {"members", json::array()},
+                       {"departures", json::array()}};
     return admin::make_json_response({{"calls", json::array({call})}});
   });
   const ClusterAccess access = start_directory(directory);

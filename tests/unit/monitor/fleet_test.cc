@@ -258,7 +258,7 @@ TEST_F(FleetTest, StoresNoLinkFromARelayThatItDoesNotPoll) {
   EXPECT_EQ(next_fleet.take_events(), json::array());
 }
 
-TEST(GatewayFleetTest, OutageEndsWhenTheGatewayAnswersWithoutVerdicts) {
+TEST(GatewayFleetTest, OutageEndsWhenTheGatewayAnswersWithAKeyError) {
   std::atomic<int> status = 503;
   admin::AdminServer server({});
   server.add_public_route("/v1/verdicts", [&](const admin::HttpRequest&) -> admin::HttpResponse {
@@ -268,12 +268,9 @@ TEST(GatewayFleetTest, OutageEndsWhenTheGatewayAnswersWithoutVerdicts) {
   const SocketAddress address = SocketAddress::from_ipv4(0x7f000001, server.get_port());
   const Fleet fleet({{.gateways = {{.name = "gateway", .admin_address = {address}}}}, "token"},
                     20ms);
-  for (const int rejection_status : {401, 404}) {
-    status = 503;
-    ASSERT_TRUE(wait_until([&] { return !fleet.list_verdicts().empty(); }));
-    status = rejection_status;
-    EXPECT_TRUE(wait_until([&] { return fleet.list_verdicts().empty(); })) << rejection_status;
-  }
+  ASSERT_TRUE(wait_until([&] { return !fleet.list_verdicts().empty(); }));
+  status = 401;
+  EXPECT_TRUE(wait_until([&] { return fleet.list_verdicts().empty(); }));
 }
 
 TEST(GatewayFleetTest, GatewayThatRefusesTheKeyIsNotUnreachable) {
