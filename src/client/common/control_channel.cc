@@ -59,6 +59,7 @@ void ControlChannel::restart_retransmission(TimePoint now) {
 bool ControlChannel::handle_message(TimePoint now, const proto::ControlMessage& message) {
   acknowledged_version_ =
       std::clamp(message.acknowledged_version(), acknowledged_version_, state_version_);
+  reported_version_ = message.acknowledged_version();
   peer_roster_version_ = std::max(peer_roster_version_, message.roster_version());
   if (timed_send_time_ && message.has_echoed_time_ms() &&
       message.echoed_time_ms() == to_timestamp(*timed_send_time_)) {
@@ -70,7 +71,9 @@ bool ControlChannel::handle_message(TimePoint now, const proto::ControlMessage& 
   if (message.needs_reply()) reply_time_ = now;
   has_unanswered_offer_ |= message.offers_roster();
   peer_accepts_offers_ |= message.accepts_offers() || message.offers_roster();
-  if (!message.has_state() || message.state_version() <= peer_state_version_) return false;
+  const bool has_state = message.has_state() || (message.has_state_without_labels() &&
+                                                 message.label_version() <= peer_state_version_);
+  if (!has_state || message.state_version() <= peer_state_version_) return false;
   // A peer that has resumed elsewhere lacks what it has acknowledged.
   if (message.state_version() >> kEpochShift > peer_state_version_ >> kEpochShift) {
     peer_roster_version_ = message.roster_version();
@@ -101,6 +104,8 @@ std::optional<ControlChannel::Transmission> ControlChannel::poll_transmission(
   if (acknowledged_version_ < state_version_) {
     message.set_state_version(state_version_);
     message.set_state(state_);
+    if (label_version_ > 0 && reported_version_ >= label_version_)
+      transmission.label_version = label_version_;
   }
   // A silent peer may be idle behind a failed relay. A message through a standby makes it check.
   const Duration silence_timeout =

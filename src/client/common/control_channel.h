@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "base/token_bucket.h"
 #include "client/common/control.pb.h"
@@ -32,9 +33,15 @@ class ControlChannel {
     bool is_roster_unconfirmed = false;
     // The peer accepts offers of a roster, and still answers.
     bool can_peer_request_roster = false;
+    // Set if the peer has the codecs and labels of the message's state: their first version.
+    std::optional<uint64_t> label_version;
   };
 
   void set_first_version(uint64_t version) { state_version_ = version; }
+  // Call before set_state.
+  void set_label_hash(size_t hash) {
+    if (std::exchange(label_hash_, hash) != hash) label_version_ = state_version_ + 1;
+  }
   // Starts a new version if `state` differs from the current one. `reports_failover`: the peer may
   // be unable to reach this member without it, and may have lost its own primary.
   void set_state(TimePoint now, std::string state, bool reports_failover);
@@ -70,6 +77,10 @@ class ControlChannel {
   std::string state_;
   uint64_t state_version_ = 0;
   uint64_t acknowledged_version_ = 0;
+  // In the peer's latest message. It is lower if the peer has resumed on another host.
+  uint64_t reported_version_ = 0;
+  size_t label_hash_ = 0;
+  uint64_t label_version_ = 0;
   // The state version that last reported a failover.
   uint64_t failover_state_version_ = 0;
   uint64_t peer_state_version_ = 0;

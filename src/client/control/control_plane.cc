@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/control/track_labels.h"
+
 namespace listcast::client {
 namespace {
 
@@ -75,8 +77,11 @@ void merge_locators(const membership::Locators& update, membership::Locators& lo
 bool ControlPlane::handle_message(TimePoint now, MemberId sender, ByteView bytes) {
   proto::ControlMessage message;
   proto::PeerState state;
-  if (!message.ParseFromArray(bytes.data(), bytes.size()) ||
-      (message.has_state() && !(state.ParseFromString(message.state()) && is_valid_state(state)))) {
+  const bool is_parsed = message.ParseFromArray(bytes.data(), bytes.size());
+  const bool has_state = message.has_state() || message.has_state_without_labels();
+  const std::string& state_bytes =
+      message.has_state() ? message.state() : message.state_without_labels();
+  if (!is_parsed || (has_state && !(state.ParseFromString(state_bytes) && is_valid_state(state)))) {
     ++statistics_.malformed_record_count;
     return false;
   }
@@ -84,9 +89,8 @@ bool ControlPlane::handle_message(TimePoint now, MemberId sender, ByteView bytes
   Peer* peer = peers_.find_peer(sender);
   if (peer == nullptr) {
     membership::Locators* locators = removed_members_.find_locators(sender);
-    if (locators != nullptr && message.has_state())
-      merge_locators(decode_locators(state), *locators);
-    if (message.has_state() && removed_members_.has_joined_later(sender))
+    if (locators != nullptr && has_state) merge_locators(decode_locators(state), *locators);
+    if (has_state && removed_members_.has_joined_later(sender))
       answer_unlisted_member(now, {.id = sender, .locators = decode_locators(state)});
     return false;
   }
@@ -114,7 +118,10 @@ bool ControlPlane::handle_message(TimePoint now, MemberId sender, ByteView bytes
       peer->channel.get_acknowledged_version() <
       std::max(peer->forwarder_state_version, std::ranges::max(peer->release_state_versions));
   const bool has_new_state = peer->channel.handle_message(now, message);
-  if (has_new_state) apply_state(now, *peer, std::move(state));
+  if (has_new_state) {
+    if (!message.has_state()) restore_labels(peer->restrictions.get_announced_tracks(), state);
+    apply_state(now, *peer, std::move(state));
+  }
   next_deadline_ = std::min(next_deadline_, peer->channel.get_next_deadline());
   return has_new_state || awaited_acknowledgement;
 }
@@ -125,7 +132,9 @@ void ControlPlane::publish_state(TimePoint now, proto::PeerState shared_state) {
       published_primary_.value_or(state.relays(0)) != state.relays(0) && !attachments_.is_idle(now);
   published_primary_ = state.relays(0);
   state.set_needs_leave_notice(peer_data_.is_enabled());
+  state.set_keeps_labels(true);
   if (first_version_ != 0) introduction_state_ = state.SerializeAsString();
+  const size_t label_hash = hash_labels(state);
   for (Peer& peer : peers_.list_peers()) {
     state.set_has_no_relay(!attachments_.has_relay() || peer.overlay_check.is_bypassed());
     state.set_withheld_tracks(peer.withheld_tracks);
@@ -144,6 +153,7 @@ void ControlPlane::publish_state(TimePoint now, proto::PeerState shared_state) {
     const bool hides_tracks = peer.is_permitted && !peer.is_subscribed &&
                               peer.channel.get_state_version() >> kEpochShift == 0;
     if (hides_tracks) state.mutable_tracks()->Swap(&hidden_tracks);
+    peer.channel.set_label_hash(hides_tracks ? 0 : label_hash);
     peer.channel.set_state(now, state.SerializeAsString(), reports_failover);
     if (hides_tracks) state.mutable_tracks()->Swap(&hidden_tracks);
     next_deadline_ = std::min(next_deadline_, peer.channel.get_next_deadline());
@@ -222,6 +232,10 @@ void ControlPlane::handle_timeout(TimePoint now, Duration local_delay) {
   next_deadline_ = kNever;
   for (Peer& peer : peers_.list_peers()) {
     if (auto transmission = peer.channel.poll_transmission(now, local_delay)) {
+      if (transmission->label_version && peer.remote_state.keeps_labels()) {
+        transmission->message.set_label_version(*transmission->label_version);
+        remove_labels(transmission->message);
+      }
       roster_gossip_.share_roster(now, peer, *transmission);
       router_.send_control(now, peer.member, peer.find_direct_session(),
                            as_bytes(transmission->message.SerializeAsString()),

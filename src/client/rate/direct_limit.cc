@@ -3,7 +3,6 @@
 #include <cmath>
 
 #include "client/rate/layer_fitting.h"
-#include "link/mean_rate_limiter.h"
 
 namespace listcast::client {
 

@@ -3,6 +3,7 @@
 #include "client/common/peer.h"
 #include "congestion/bound_search.h"
 #include "congestion/congestion_controller.h"
+#include "link/mean_rate_limiter.h"
 
 namespace listcast::client {
 
@@ -35,8 +36,11 @@ class DirectLimit {
   const DirectLoad& get_load() const { return load_; }
   // The relayed copy of a frame leaves first, so a policer may drop only the direct ones.
   void handle_copy_loss(TimePoint now) { copy_loss_time_ = now; }
-  // Whether the last copies still count toward a limit that the link may really have.
-  bool limits_after_copies(TimePoint now) const { return now <= end_time_; }
+  // Whether the last copies still count toward a limit that the link may really have. A limit that
+  // holds back video lasts another window, because that video would otherwise leave in one burst.
+  bool limits_after_copies(TimePoint now, bool is_limit_reached) const {
+    return now <= end_time_ + (is_limit_reached ? link::MeanRateLimiter::kWindow : 0s);
+  }
   // Whether the member has been without a relay. The others may return to theirs later.
   bool is_fallback() const { return is_fallback_; }
 

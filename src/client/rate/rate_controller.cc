@@ -322,10 +322,10 @@ bool RateController::can_resend_video(TimePoint now, Route route) const {
          (route != Route::kRelay || !is_relay_exempt() || fits_relay_queue_in_mean_limit(now));
 }
 
-bool RateController::fits_relay_queue_in_mean_limit(TimePoint now) const {
+bool RateController::fits_relay_queue_in_mean_limit(TimePoint now, double added_size) const {
   const link::Session* session = find_relay_session(attachments_.get_plan().media_relay);
   return endpoint_.get_mean_allowance(now) >=
-         static_cast<double>(session != nullptr ? session->get_queue_size() : 0);
+         added_size + static_cast<double>(session != nullptr ? session->get_queue_size() : 0);
 }
 
 bool RateController::can_send_keyframe_for_direct_receiver(TimePoint now,
@@ -348,8 +348,12 @@ void RateController::set_direct_load(TimePoint now, const PeerTable& peers,
   get_member(peers).load = member_load;
   DirectLoad load;
   for (const Member& member : members_) add_load(member.load, load);
-  if (!load.has_copies && (!direct_limit_ || !direct_limit_->limits_after_copies(now))) {
-    return direct_limit_.reset();
+  if (!load.has_copies) {
+    if (!direct_limit_) return;
+    const double max_backlog_size = load.relayed_video_rate / 8 * to_seconds(kMaxVideoBacklog);
+    if (!direct_limit_->limits_after_copies(now,
+                                            !fits_relay_queue_in_mean_limit(now, max_backlog_size)))
+      return direct_limit_.reset();
   }
   const double max_rate = max_direct_bits_per_second_ * static_cast<double>(members_.size());
   if (!direct_limit_) {

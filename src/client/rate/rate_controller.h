@@ -134,7 +134,7 @@ class RateController {
     return direct_limit_ && direct_limit_->get_load().relayed_video_rate > 0;
   }
   bool is_relay_exempt() const { return direct_limit_ && relay_exemption_ != Exemption::kNone; }
-  bool fits_relay_queue_in_mean_limit(TimePoint now) const;
+  bool fits_relay_queue_in_mean_limit(TimePoint now, double added_size = 0) const;
   std::array<double, 3> get_capacities() const;
   link::Session* find_relay_session(RelayId relay) const;
   bool is_abandoned_relay(const link::Session& session) const;

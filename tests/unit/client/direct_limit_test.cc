@@ -20,7 +20,7 @@ TEST(DirectLimitTest, LimitOutlastsCopiesThatFillABoundWhichNoSearchHasRaised) {
     limit.set_load(now, load);
     limit.update_search(now, /*spare_byte_count=*/0);
   }
-  EXPECT_TRUE(limit.limits_after_copies(now));
+  EXPECT_TRUE(limit.limits_after_copies(now, /*is_limit_reached=*/false));
 }
 
 }  // namespace

@@ -315,7 +315,11 @@ TEST_P(FallbackKnownIssueTest, FirstSearchBehindAnUnknownPolicerCostsNoRelayedVi
   testing::expect_known_issue([&] { EXPECT_EQ(video.delivery_ratio, 1); });
 }
 
-TEST_P(FallbackKnownIssueTest, LargestCatalogsStayWithinTheUplinkWhenTheRelaysReturn) {
+// With seeds 9 and 21, the limit is reached when it would end.
+using FallbackReturnTest = FallbackTest;
+INSTANTIATE_TEST_SUITE_P(Seeds, FallbackReturnTest, ::testing::Values(3, 9, 21));
+
+TEST_P(FallbackReturnTest, LargestCatalogsStayWithinTheUplinkWhenTheRelaysReturn) {
   site_delay_ = 60ms;
   add_participants(12, 3);
   join_all();
@@ -340,7 +344,7 @@ TEST_P(FallbackKnownIssueTest, LargestCatalogsStayWithinTheUplinkWhenTheRelaysRe
   double peak_load = 0;
   for (size_t index = 0; index < kCameraCount; ++index)
     peak_load = std::max(peak_load, participants_[index].uplink.find_peak_load(start_time));
-  testing::expect_known_issue([&] { EXPECT_LE(peak_load, 1); });
+  EXPECT_LE(peak_load, 1);
 }
 
 TEST_P(FallbackTest, TwoDirectReceiversGetEveryVideoWithinAHigherMaximum) {
