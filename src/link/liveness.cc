@@ -9,8 +9,8 @@ void Liveness::start(TimePoint now) {
   handle_datagram(now);
   last_feedback_time_ = now;
   active_since_ = probe_since_ = now;
-  is_peer_active_ = misses_echo_ = has_unacknowledged_ = false;
-  is_responsive_ = true;
+  is_peer_active_ = has_unacknowledged_ = false;
+  health_.handle_handshake();
   has_pending_feedback_ = true;
   // The responder establishes the session on this end's first datagram, which is repeated until
   // answered.
@@ -25,31 +25,20 @@ void Liveness::handle_feedback(TimePoint now, uint8_t flags) {
     has_pending_feedback_ = true;
   }
   if ((flags & kEchoFlag) != 0) last_echo_time_ = now;
-  if ((flags & kSuspicionFlag) != 0) {
-    misses_echo_ = true;
-  } else if ((flags & kEchoFlag) != 0) {
-    misses_echo_ = false;
-  }
-  if ((flags & kSilenceFlag) != 0) {
-    is_responsive_ = false;
-  } else if (!is_responsive_ && (flags & kEchoFlag) != 0 && echoed_send_time_ >= failure_time_) {
-    // A new echo proves both directions. The peer needs the same proof.
-    is_responsive_ = true;
+  if (health_.handle_feedback(flags, echoed_send_time_ >= failure_time_))
     has_pending_feedback_ = true;
-  }
 }
 
 void Liveness::check_silence(TimePoint now, const TimingProfile& profile) {
   if (now >= get_suspicion_time(profile)) {
-    misses_datagrams_ = has_pending_feedback_ = true;
-    may_be_loss_burst_ = profile.is_lossy;
+    health_.handle_overdue_datagram(profile.is_lossy);
+    has_pending_feedback_ = true;
   }
-  if (now >= get_echo_suspicion_time(profile)) misses_echo_ = true;
-  if (is_responsive_) failure_time_ = now;
-  if (now >= get_echo_deadline(profile)) is_responsive_ = false;
+  if (now >= get_echo_suspicion_time(profile)) health_.handle_overdue_echo();
+  if (is_responsive()) failure_time_ = now;
+  if (now >= get_echo_deadline(profile)) health_.handle_echo_timeout();
   if (now < get_silence_time(profile)) return;
-  is_silent_ = true;
-  is_responsive_ = false;
+  health_.handle_silence_timeout();
   has_pending_feedback_ = true;
 }
 
@@ -64,24 +53,24 @@ TimePoint Liveness::get_feedback_time(Duration rtt) const {
   if (has_pending_feedback_) return last_feedback_time_;
   if (sends_frequently(last_feedback_time_)) {
     // More datagrams tell a burst of loss from a failure. They would prolong any other silence.
-    if (is_responsive_ && misses_datagrams_ && may_be_loss_burst_)
+    if (is_responsive() && health_.get_inbound() == Inbound::kOverdueWithLoss)
       return last_feedback_time_ + kRepetitionInterval;
-    const Duration backoff = is_silent_ ? (last_feedback_time_ - last_receive_time_) / 2 : 0ns;
+    const Duration backoff = is_silent() ? (last_feedback_time_ - last_receive_time_) / 2 : 0ns;
     return last_feedback_time_ + std::clamp(backoff, kMaxFeedbackInterval, kRetryInterval);
   }
   if (!sends_requests()) return kNever;
-  if ((is_responsive_ && !is_awaiting_answer() && !has_unacknowledged_) ||
-      (retries_slowly_ && is_silent_)) {
+  if ((is_responsive() && !is_awaiting_answer() && !has_unacknowledged_) ||
+      (retries_slowly_ && is_silent())) {
     return last_feedback_time_ + idle_interval_;
   }
   const Duration backoff = is_awaiting_answer() ? (last_feedback_time_ - request_time_) / 2 : 0ns;
   const Duration margin =
-      has_unacknowledged_ && is_responsive_ ? kMaxFeedbackInterval : kRetryInterval;
+      has_unacknowledged_ && is_responsive() ? kMaxFeedbackInterval : kRetryInterval;
   return last_feedback_time_ + std::min(std::max(backoff, margin + rtt), get_max_retry_interval());
 }
 
 TimePoint Liveness::get_suspicion_time(const TimingProfile& profile) const {
-  if (misses_datagrams_ || !is_responsive_) return kNever;
+  if (health_.get_inbound() != Inbound::kReceiving || !is_responsive()) return kNever;
   // A peer whose media stops, or that only receives, pauses for a feedback interval. Two such
   // intervals pass whenever one of its datagrams is lost.
   const Duration min_timeout = kMaxFeedbackInterval * (is_peer_active_ ? 4 : 7) / 3;
@@ -94,7 +83,7 @@ TimePoint Liveness::get_suspicion_time(const TimingProfile& profile) const {
 
 // The first datagrams after an idle time, or an urgent probe, are answered at once.
 TimePoint Liveness::get_echo_suspicion_time(const TimingProfile& profile) const {
-  if (misses_echo_ || !is_responsive_) return kNever;
+  if (health_.get_round_trip() != PathHealth::RoundTrip::kConfirmed) return kNever;
   const auto get_time = [&](TimePoint send_time) {
     return std::max(send_time + profile.rtt, profile.resume_time) + profile.local_delay +
            kMaxFeedbackInterval;
@@ -102,15 +91,14 @@ TimePoint Liveness::get_echo_suspicion_time(const TimingProfile& profile) const 
   if (echoed_send_time_ < active_since_ && get_time(active_since_) < active_until_) {
     return get_time(active_since_);
   }
-  return !is_probe_answered_ && is_probing_urgently(get_time(probe_since_)) &&
-                 echoed_send_time_ < probe_since_
+  return is_probing_urgently(get_time(probe_since_)) && echoed_send_time_ < probe_since_
              ? get_time(probe_since_)
              : kNever;
 }
 
 TimePoint Liveness::get_silence_time(const TimingProfile& profile) const {
   const auto& [path_rtt, resume_time, local_delay, timeouts, is_lossy] = profile;
-  if (is_silent_) return kNever;
+  if (is_silent()) return kNever;
   const Duration rtt = path_rtt + local_delay;
   const TimePoint start = std::max(last_receive_time_, resume_time) + local_delay;
   if (is_peer_active_) return start + get_silence_timeout(timeouts.min_silence);
@@ -124,7 +112,7 @@ TimePoint Liveness::get_silence_time(const TimingProfile& profile) const {
 
 TimePoint Liveness::get_echo_deadline(const TimingProfile& profile) const {
   const auto& [path_rtt, resume_time, local_delay, timeouts, is_lossy] = profile;
-  if (!is_responsive_) return kNever;
+  if (!is_responsive()) return kNever;
   const Duration rtt = path_rtt + local_delay;
   // A peer that has not seen the active flag does not detect silence, but may be heard.
   const TimePoint first_echo_deadline =
@@ -162,7 +150,7 @@ uint8_t Liveness::begin_feedback(TimePoint now) {
   // Pending feedback is an answer or a notification. Asking for an answer to it would never end.
   // It postpones the keepalive, though, and so replaces one that is due.
   const bool is_keepalive =
-      !has_pending_feedback_ || (is_responsive_ && now >= last_receive_time_ + idle_interval_);
+      !has_pending_feedback_ || (is_responsive() && now >= last_receive_time_ + idle_interval_);
   const bool requests_answer =
       !sends_frequently(now) &&
       (is_probing(now) || needs_acknowledgement_ || (sends_requests() && is_keepalive));
@@ -171,7 +159,7 @@ uint8_t Liveness::begin_feedback(TimePoint now) {
   last_feedback_time_ = now;
   return (now < active_until_ ? kActiveFlag : 0) |
          (requests_answer || is_probing(now) ? kAnswerRequestedFlag : 0) |
-         (is_silent_ ? kSilenceFlag : 0) | (misses_datagrams_ && !is_silent_ ? kSuspicionFlag : 0);
+         health_.get_feedback_flags();
 }
 
 TimePoint Liveness::get_deadline(const TimingProfile& profile) const {

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "link/format.h"
+#include "link/path_health.h"
 #include "link/timing.h"
 
 namespace listcast::link {
@@ -56,16 +57,15 @@ class Liveness {
   void begin_probe(TimePoint now, bool is_urgent) {
     if (!is_probing_urgently(now)) {
       probe_since_ = now;
-      is_probe_urgent_ = is_urgent;
+      probe_ = is_urgent ? Probe::kUrgent : Probe::kPending;
     }
     last_probe_time_ = now;
-    is_probe_answered_ = false;
     request_feedback();
   }
   // The peer has received a feedback frame that this end sent at `send_time`.
   void handle_echo(TimePoint send_time) {
     echoed_send_time_ = send_time;
-    is_probe_answered_ |= send_time >= last_probe_time_;
+    if (send_time >= last_probe_time_) probe_ = Probe::kAnswered;
   }
 
   void set_retries_slowly(bool retries_slowly) { retries_slowly_ = retries_slowly; }
@@ -95,8 +95,7 @@ class Liveness {
       longest_pause_ = std::min(pause, kActiveSilenceTimeout * 2 / 3);
       longest_pause_time_ = now;
     }
-    if (!is_silent_ && !misses_datagrams_) return false;
-    is_silent_ = misses_datagrams_ = false;
+    if (!health_.handle_datagram()) return false;
     return has_pending_feedback_ = true;
   }
   void handle_feedback(TimePoint now, uint8_t flags);
@@ -108,11 +107,12 @@ class Liveness {
   uint8_t begin_feedback(TimePoint now);
 
   TimePoint get_deadline(const TimingProfile& profile) const;
-  bool is_responsive() const { return is_responsive_; }
+  HealthState get_state() const { return health_.get_state(); }
+  bool is_responsive() const { return get_state() != HealthState::kDown; }
   bool is_peer_active() const { return is_peer_active_; }
-  bool is_suspect() const { return misses_datagrams_ || misses_echo_; }
+  bool is_suspect() const { return get_state() == HealthState::kSuspect; }
   bool carries_media(TimePoint now) const {
-    return now < active_until_ || (is_peer_active_ && !is_silent_);
+    return now < active_until_ || (is_peer_active_ && !is_silent());
   }
   bool is_active(TimePoint now) const {
     return carries_media(now) || now < last_probe_time_ + kActiveDuration;
@@ -126,20 +126,24 @@ class Liveness {
   bool receives_frequently() const;
 
  private:
+  using Inbound = PathHealth::Inbound;
+  enum class Probe : uint8_t { kAnswered, kPending, kUrgent };
+
   // Bridges the pauses between the packets of any live track.
   static constexpr Duration kActiveDuration = 1s;
 
+  bool is_silent() const { return health_.get_inbound() == Inbound::kSilent; }
   bool is_probing(TimePoint time) const {
-    return !is_probe_answered_ && time < last_probe_time_ + kActiveDuration;
+    return probe_ != Probe::kAnswered && time < last_probe_time_ + kActiveDuration;
   }
   bool is_probing_urgently(TimePoint time) const {
-    return is_probe_urgent_ && !retries_slowly_ && is_probing(time);
+    return probe_ == Probe::kUrgent && !retries_slowly_ && is_probing(time);
   }
   bool sends_frequently(TimePoint time) const;
   bool is_awaiting_answer() const { return request_time_ > last_receive_time_; }
   // A responder repeats a request only until it has detected silence.
   bool sends_requests() const {
-    return is_initiator_ || ((is_awaiting_answer() || has_unacknowledged_) && !is_silent_);
+    return is_initiator_ || ((is_awaiting_answer() || has_unacknowledged_) && !is_silent());
   }
   TimePoint get_feedback_time(Duration rtt) const;
   TimePoint get_silence_time(const TimingProfile& profile) const;
@@ -168,21 +172,14 @@ class Liveness {
   TimePoint last_feedback_time_;
   // When the oldest unanswered request for feedback was sent.
   TimePoint request_time_ = TimePoint::min();
+  PathHealth health_;
+  Probe probe_ = Probe::kAnswered;
   bool is_initiator_;
   bool is_peer_active_ = false;
-  bool is_probe_answered_ = true;
-  bool is_probe_urgent_ = false;
   bool retries_slowly_ = false;
-  bool is_silent_ = false;
-  bool is_responsive_ = false;
   bool has_pending_feedback_ = false;
   bool needs_acknowledgement_ = false;
   bool has_unacknowledged_ = false;
-  // Whether the suspicion began on a lossy path.
-  bool may_be_loss_burst_ = false;
-  // The inbound and the outbound half of a suspicion.
-  bool misses_datagrams_ = false;
-  bool misses_echo_ = false;
 };
 
 }  // namespace listcast::link

@@ -83,8 +83,7 @@ void Session::handle_timeout(TimePoint now) {
 }
 
 HealthState Session::get_health_state() const {
-  if (!is_responsive()) return HealthState::kDown;
-  return liveness_.is_suspect() ? HealthState::kSuspect : HealthState::kResponsive;
+  return is_established() ? liveness_.get_state() : HealthState::kDown;
 }
 
 SessionHealth Session::get_health(TimePoint /*now*/) const {

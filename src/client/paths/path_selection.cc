@@ -162,7 +162,7 @@ PathPlan select_paths(std::span<const PathSummary> paths, const PathPolicy& poli
     plan.duplicate_relay = primary->relay;
   } else if (policy.duplicates_audio ||
              (primary->reachability >= kProbing && !is_overdue(*standby) &&
-              ((is_overdue(*primary) && !primary->is_heard) || standby->is_distant ||
+              ((is_overdue(*primary) && !primary->has_recent_datagram) || standby->is_distant ||
                primary->is_distant))) {
     // A primary that is still heard is probably behind a queue on the uplink, so a near standby's
     // answer is awaited.

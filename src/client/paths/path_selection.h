@@ -31,7 +31,7 @@ struct PathSummary {
   bool is_busy = false;
   bool has_recent_answer = false;
   // Its datagrams arrive, whether or not they answer this client's.
-  bool is_heard = false;
+  bool has_recent_datagram = false;
   // Its isolation may only mean that its links are not up yet.
   bool is_starting = false;
   bool is_closing = false;

@@ -127,21 +127,22 @@ TimePoint RelayPath::summarize_path(TimePoint now, Duration hold_down_time, Path
   // Clients that returned to a relay which was busy with them might make it so again.
   const TimePoint avoidance_end = std::min(busy_end_time_, now) + wire::kPinDuration;
   is_slow_ &= now < hold_down_end;
-  summary = {.relay = relay_,
-             .site = site_,
-             .reachability = get_reachability(),
-             .service = get_service(),
-             .is_held_down = now<hold_down_end, .has_just_recovered = failure_count_> 0 &&
-                             now < recovery_time_ + wire::kRelayStartDuration,
-             .is_avoided = now < avoidance_end,
-             .is_busy = is_busy(now) || is_backlogged_,
-             .has_recent_answer = has_recent_answer(now),
-             .is_heard = find_session() != nullptr &&
-                         now - find_session()->get_last_receive_time() <= kTiming.answer_margin,
-             .is_starting = now < start_end_time_,
-             .is_closing = get_close_time() != kNever,
-             .is_distant = find_session() != nullptr &&
-                           find_session()->get_health(now).min_rtt > kTiming.answer_margin};
+  summary = {
+      .relay = relay_,
+      .site = site_,
+      .reachability = get_reachability(),
+      .service = get_service(),
+      .is_held_down = now<hold_down_end, .has_just_recovered = failure_count_> 0 &&
+                      now < recovery_time_ + wire::kRelayStartDuration,
+      .is_avoided = now < avoidance_end,
+      .is_busy = is_busy(now) || is_backlogged_,
+      .has_recent_answer = has_recent_answer(now),
+      .has_recent_datagram = find_session() != nullptr &&
+                             now - find_session()->get_last_receive_time() <= kTiming.answer_margin,
+      .is_starting = now < start_end_time_,
+      .is_closing = get_close_time() != kNever,
+      .is_distant = find_session() != nullptr &&
+                    find_session()->get_health(now).min_rtt > kTiming.answer_margin};
   TimePoint deadline = get_close_time();
   const auto add_deadline = [&](TimePoint time) {
     if (time > now) deadline = std::min(deadline, time);

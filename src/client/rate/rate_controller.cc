@@ -151,7 +151,8 @@ void RateController::handle_acknowledgements(TimePoint now, const link::Session&
     const bool is_loss_remote = has_remote_loss(now, session);
     if (is_loss_remote) direct_limit_->handle_copy_loss(now);
     add_results(now, session, results, is_loss_remote ? kNever : relay_change_time_,
-                is_beside_relayed_video(session) || is_beside_probe(session), uplink_);
+                is_concurrent_with_relayed_video(session) || is_concurrent_with_probe(session),
+                uplink_);
   }
   if (session.get_tag() == kRelaySessionTag && !results.empty())
     relay_acknowledged_time_ = results.back().send_time;
@@ -281,7 +282,7 @@ Duration RateController::get_backlog(Route route) const {
     if (is_relay_separate && session->get_tag() == kRelaySessionTag) continue;
     if (sends_all && !session->is_window_closed()) continue;
     // A direct receiver's closed window must not drop the frames of the other receivers.
-    const bool is_separate = is_beside_relayed_video(*session) ||
+    const bool is_separate = is_concurrent_with_relayed_video(*session) ||
                              path_classifier_.has_own_bottleneck(get_path_id(*session));
     if (!is_separate || !session->is_window_closed()) size += session->get_queue_size();
   }
@@ -450,18 +451,18 @@ bool RateController::is_abandoned_relay(const link::Session& session) const {
          (path->is_down() || path->get_service() >= Service::kSlow);
 }
 
-bool RateController::is_beside_relayed_video(const link::Session& session) const {
+bool RateController::is_concurrent_with_relayed_video(const link::Session& session) const {
   return session.get_tag() != kRelaySessionTag && has_relayed_and_direct_load();
 }
 
-bool RateController::is_beside_probe(const link::Session& session) const {
+bool RateController::is_concurrent_with_probe(const link::Session& session) const {
   return session.get_tag() != kRelaySessionTag && direct_limit_ && direct_limit_->is_probing() &&
          std::ranges::count(list_probe_sessions(), &session) == 0;
 }
 
 bool RateController::has_remote_loss(TimePoint now, const link::Session& session) const {
   const link::Session* relay_session = find_relay_session(attachments_.get_plan().media_relay);
-  return is_beside_relayed_video(session) && relay_session != nullptr &&
+  return is_concurrent_with_relayed_video(session) && relay_session != nullptr &&
          session.get_health(now).outbound_loss_ratio >
              2 * relay_session->get_health(now).outbound_loss_ratio + kMaxLossRatioError;
 }

@@ -140,9 +140,9 @@ class RateController {
   bool is_abandoned_relay(const link::Session& session) const;
   // Whether `session` is direct while video also goes to a relay. That video shows the state of the
   // uplink, so what only `session` suffers is its receiver's.
-  bool is_beside_relayed_video(const link::Session& session) const;
+  bool is_concurrent_with_relayed_video(const link::Session& session) const;
   // The same while only other sessions carry the padding of a probe.
-  bool is_beside_probe(const link::Session& session) const;
+  bool is_concurrent_with_probe(const link::Session& session) const;
   bool has_remote_loss(TimePoint now, const link::Session& session) const;
   // The relay's session comes first.
   Sessions list_media_sessions() const;

@@ -34,7 +34,7 @@ TEST_F(PathSelectionTest, SilenceDuplicatesAudioAndOnlyAStallMovesVideo) {
 
 TEST_F(PathSelectionTest, PrimaryThatIsStillHeardGetsDuplicatesOnlyOverLongRoundTrips) {
   get_path(kPrimary).reachability = kSuspect;
-  get_path(kPrimary).is_heard = true;
+  get_path(kPrimary).has_recent_datagram = true;
   EXPECT_EQ(make_plan(), (PathPlan{policy_.published_relays, kPrimary}));
   get_path(kBackup).is_distant = true;
   EXPECT_EQ(make_plan(), (PathPlan{policy_.published_relays, kPrimary, kBackup}));
