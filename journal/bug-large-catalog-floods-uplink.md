@@ -14,6 +14,7 @@ member that resumes on another host has lost them, and its old host may still an
 | Option | Why not |
 |---|---|
 | Leave out the whole catalog | Its measured rates and mutes change often |
+| Do it for short labels too | The request costs each state 2 bytes and saves about 10. That alone changed the outcome of nine seeded tests, of which four fail 3 to 50% of their seeds with and without it. |
 | Compress against the last acknowledged state | The receiver would need a history of states |
 
 **A second cause** remained in 4 of 40 seeds. The limit over 2 s ended 2 s after the last copy, also while repairs for the returning receivers kept it full. The waiting video then left

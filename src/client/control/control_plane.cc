@@ -132,11 +132,11 @@ void ControlPlane::publish_state(TimePoint now, proto::PeerState shared_state) {
       published_primary_.value_or(state.relays(0)) != state.relays(0) && !attachments_.is_idle(now);
   published_primary_ = state.relays(0);
   state.set_needs_leave_notice(peer_data_.is_enabled());
-  state.set_keeps_labels(true);
   if (first_version_ != 0) introduction_state_ = state.SerializeAsString();
   const size_t label_hash = hash_labels(state);
   for (Peer& peer : peers_.list_peers()) {
     state.set_has_no_relay(!attachments_.has_relay() || peer.overlay_check.is_bypassed());
+    state.set_keeps_labels(has_long_labels(peer.remote_state));
     state.set_withheld_tracks(peer.withheld_tracks);
     state.set_declined_tracks(peer.declined_tracks);
     state.set_unneeded_tracks(peer.remote_state.needs_leave_notice() ? peer.unneeded_tracks : 0);

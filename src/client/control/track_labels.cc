@@ -4,7 +4,16 @@
 
 #include <algorithm>
 
+#include "client/common/track_catalog.h"
+
 namespace listcast::client {
+
+bool has_long_labels(const proto::PeerState& state) {
+  size_t size = 0;
+  for (const proto::Track& track : state.tracks())
+    size += track.codec().size() + track.label().size();
+  return size > kMaxTrackLabelBytes;
+}
 
 size_t hash_labels(const proto::PeerState& state) {
   size_t hash = 0;

@@ -6,6 +6,8 @@
 
 namespace listcast::client {
 
+// Whether they take more bytes together than one label may.
+bool has_long_labels(const proto::PeerState& state);
 // Valid only within this process.
 size_t hash_labels(const proto::PeerState& state);
 // Replaces the state of `message` with its state_without_labels.
