@@ -26,4 +26,6 @@ at 16 to 21 Mbps. A limit that holds back video now lasts one more window.
 | And the limit lasts while the queue exceeds its allowance | 1 of 60: the queue was empty for a moment | 1.29 |
 | And while the allowance has no room for 600 ms of video (kept) | 0 of 60 | |
 
+With the final messages, 2 of 160 seeds fail without that second fix, by up to 35%, and none with it.
+
 **Tests.** `LargestCatalogsStayWithinTheUplinkWhenTheRelaysReturn`, and `TrackLabelsTest`, which fails if a receiver accepts a short state without having the labels.

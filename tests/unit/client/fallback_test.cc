@@ -315,9 +315,9 @@ TEST_P(FallbackKnownIssueTest, FirstSearchBehindAnUnknownPolicerCostsNoRelayedVi
   testing::expect_known_issue([&] { EXPECT_EQ(video.delivery_ratio, 1); });
 }
 
-// With seeds 9 and 21, the limit is reached when it would end.
+// With seeds 95 and 128, the limit is reached when it would end.
 using FallbackReturnTest = FallbackTest;
-INSTANTIATE_TEST_SUITE_P(Seeds, FallbackReturnTest, ::testing::Values(3, 9, 21));
+INSTANTIATE_TEST_SUITE_P(Seeds, FallbackReturnTest, ::testing::Values(3, 95, 128));
 
 TEST_P(FallbackReturnTest, LargestCatalogsStayWithinTheUplinkWhenTheRelaysReturn) {
   site_delay_ = 60ms;

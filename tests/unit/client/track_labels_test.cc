@@ -42,7 +42,7 @@ TEST_P(TrackLabelsTest, SurviveLossReorderingAndAResumptionFromAnOldState) {
     if (step % 10 == 0 && step < 100) {
       if (expected.size() == 3)
         sender.core.unpublish_track(now(), expected.extract(expected.begin()).key());
-      const std::string label = std::to_string(step) + std::string(40, 'x');
+      const std::string label = std::to_string(step) + std::string(130, 'x');
       expected[sender.core.publish_track(now(), {TrackKind::kVideo, "codec of " + label, label})
                    .track_id] = label;
     }
