@@ -141,7 +141,7 @@ int execute_command(int argument_count, char** argument_values) {
     return run_and_check_scenario(scenario, arguments.scenario_file, options, backend);
   }
   if (check.parsed())
-    return print_report(check::check_history(scenario, arguments.history_directory));
+    return print_report(check_history_directory(scenario, arguments.history_directory));
   if (merge.parsed()) {
     const MergedReport merged =
         merge_summaries(scenario, load_summaries(arguments.history_directory));

@@ -50,6 +50,7 @@ class Session {
   const Room& get_room() const { return room_; }
   // Whether the active connection has joined, and has no offer pending.
   bool is_ready() const;
+  bool can_carry_media() const { return is_ready() && active_->media.is_connected(); }
   bool has_standby() const { return standby_ && standby_->liveness.is_established; }
 
   // The packet leaves with the next handle_timeout, or is lost without a connection.

@@ -58,6 +58,8 @@ std::optional<int64_t> find_first_audio(const RunModel& model, const Member& joi
   return has_left_first ? std::nullopt : std::optional(delivery_ns);
 }
 
+}  // namespace
+
 std::optional<double> get_first_media_ms(const RunModel& model, const Member& joiner) {
   std::optional<int64_t> done_ns;
   for (const Member* sender : model.get_call_members(joiner.call->call)) {
@@ -70,8 +72,6 @@ std::optional<double> get_first_media_ms(const RunModel& model, const Member& jo
   return get_wait_ms({request_ns, *done_ns == kNever ? stop_ns : *done_ns},
                      joiner.majority_exemption);
 }
-
-}  // namespace
 
 Measurement measure_first_media(const RunModel& model, const Expectation& expectation) {
   const Interval window = model.get_window(expectation);

@@ -106,33 +106,40 @@ std::string format_operation(const Member& member, const Operation& operation) {
                      to_seconds(operation.request.time_ns), format_member(member));
 }
 
+void visit_applied_changes(const RunModel& model, const Expectation& expectation,
+                           const Interval& window,
+                           const std::function<void(const AppliedChange&)>& visit) {
+  for (const Member& author : model.get_members()) {
+    for (const Operation& change : author.operations) {
+      if (!is_change(change) || !window.contains(change.ack_ns)) continue;
+      // `state_applied` does not say that the change is saved.
+      if (author.participant->uses_webrtc && is_source_change(change)) continue;
+      for (const Member* member : model.get_call_members(author.call->call)) {
+        const Interval stay{member->join_ack_ns, std::min(member->end_ns, member->removal_ns) - 1};
+        if (member->call_id != change.call_id || !stay.contains(change.ack_ns) ||
+            !is_admitted(expectation.filter, *member)) {
+          continue;
+        }
+        const auto wait_ms = get_member_wait_ms(
+            model, *member, change.ack_ns, get_apply_time(*member, change),
+            expectation.has_format_exemptions ? member->majority_exemption
+                                              : get_isolation_exemption(model, *member, change));
+        if (wait_ms) visit({author, change, *member, *wait_ms});
+      }
+    }
+  }
+}
+
 Measurement measure_apply_delay(const RunModel& model, const Expectation& expectation) {
   return measure_with_fallback(model, expectation, [&](const Interval& window) {
     Measurement result;
-    for (const Member& author : model.get_members()) {
-      for (const Operation& change : author.operations) {
-        if (!is_change(change) || !window.contains(change.ack_ns)) continue;
-        // `state_applied` does not say that the change is saved.
-        if (author.participant->uses_webrtc && is_source_change(change)) continue;
-        for (const Member* member : model.get_call_members(author.call->call)) {
-          const Interval stay{member->join_ack_ns,
-                              std::min(member->end_ns, member->removal_ns) - 1};
-          if (member->call_id != change.call_id || !stay.contains(change.ack_ns) ||
-              !is_admitted(expectation.filter, *member)) {
-            continue;
-          }
-          const auto wait_ms = get_member_wait_ms(
-              model, *member, change.ack_ns, get_apply_time(*member, change),
-              expectation.has_format_exemptions ? member->majority_exemption
-                                                : get_isolation_exemption(model, *member, change));
-          if (!wait_ms) continue;
-          result.keep_maximum(*wait_ms, [&] {
-            return fmt::format("version {} at {}, from {}", change.version, format_member(*member),
-                               format_operation(author, change));
-          });
-        }
-      }
-    }
+    visit_applied_changes(model, expectation, window, [&](const AppliedChange& applied) {
+      result.keep_maximum(applied.wait_ms, [&] {
+        return fmt::format("version {} at {}, from {}", applied.change.version,
+                           format_member(applied.member),
+                           format_operation(applied.author, applied.change));
+      });
+    });
     return result;
   });
 }

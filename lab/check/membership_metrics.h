@@ -1,10 +1,25 @@
 // The metrics about requests, rosters and the final directory state.
 #pragma once
 
+#include <functional>
+
 #include "lab/check/measurement.h"
 #include "lab/check/run_model.h"
 
 namespace listcast::lab::check {
+
+// How long `member` took to apply a change after its author had the acknowledgement.
+struct AppliedChange {
+  const Member& author;
+  const Operation& change;
+  const Member& member;
+  double wait_ms;
+};
+
+// Visits the changes that were acknowledged in `window`, at the members that `expectation` admits.
+void visit_applied_changes(const RunModel& model, const Expectation& expectation,
+                           const Interval& window,
+                           const std::function<void(const AppliedChange&)>& visit);
 
 Measurement measure_apply_delay(const RunModel& model, const Expectation& expectation);
 // join_ack_p99_ms and membership_read_p99_ms.

@@ -273,6 +273,51 @@ struct Stall {
   size_t machine = 0;
 };
 
+// The participant's active connection to `gateway` has joined, and is ready for media.
+struct GatewayConnection {
+  int64_t time_ns = 0;
+  uint32_t participant = 0;
+  std::string gateway;
+};
+
+// The node's process started at from_ns, and first answered as ready at time_ns.
+struct NodeStart {
+  int64_t time_ns = 0;
+  int64_t from_ns = 0;
+  std::string node;
+  size_t machine = 0;
+};
+
+// By how much the kernel's counters of a whole machine rose from from_ns to time_ns.
+struct MachineLoad {
+  int64_t time_ns = 0;
+  int64_t from_ns = 0;
+  size_t machine = 0;
+  std::string role;
+  int64_t cpu_count = 0;
+  int64_t user_ns = 0;
+  int64_t kernel_ns = 0;
+  int64_t interrupt_ns = 0;
+  int64_t disk_wait_ns = 0;
+  int64_t steal_ns = 0;
+  // Of all interfaces but the loopback. The packets are those of both directions.
+  int64_t sent_bytes = 0;
+  int64_t packet_count = 0;
+};
+
+// The same for the processes of one role on a machine. `resident_bytes` is their size at time_ns.
+struct ProcessLoad {
+  int64_t time_ns = 0;
+  int64_t from_ns = 0;
+  size_t machine = 0;
+  std::string role;
+  int64_t user_ns = 0;
+  int64_t kernel_ns = 0;
+  // In the run queue.
+  int64_t wait_ns = 0;
+  int64_t resident_bytes = 0;
+};
+
 // How well one part of the lab kept up over the run.
 struct Validity {
   std::string component;
@@ -291,6 +336,7 @@ using Event =
                  AppliedFault, RelayUse, HopSample, CpuSample, Verdict, VerdictPoll, HistoryRow,
                  HistoryRead, DirectoryLoad, Validity, RunError, KeyframeRequest, Mute, SharedLink,
                  ClientLoad, BottleneckSample, ObservedLoss, Stall, DiscardSample, CapacityVerdict,
-                 GatewayUse, Starvation, DiscardVerdict>;
+                 GatewayUse, Starvation, DiscardVerdict, GatewayConnection, NodeStart, MachineLoad,
+                 ProcessLoad>;
 
 }  // namespace listcast::lab::history

@@ -19,8 +19,7 @@ constexpr uint16_t kPeerAdvertisedPort = 11300;
 constexpr uint16_t kAdminPort = 11400;
 constexpr uint16_t kHttpPort = 11500;
 constexpr uint16_t kFirstMappingPort = 11600;
-// Each gateway has one.
-constexpr uint16_t kFirstAliasPort = kFirstMappingPort + kGatewayMappingCount;
+constexpr size_t kMinGatewayMappingCount = 512;
 // The lower ones belong to the participant's home link, media and kind of client.
 constexpr uint64_t kGatewayRandomStream = 4;
 // On one machine, each replica site gets one directory node per this many participants.
@@ -128,7 +127,8 @@ void assign_addresses(uint32_t loopback_block, ClusterLayout& layout) {
     if (node.role == NodeRole::kGateway) {
       node.http_address = allocate_address(node.machine, kHttpPort);
       node.first_mapping_address =
-          allocate_address(node.machine, kFirstMappingPort, kGatewayMappingCount);
+          allocate_address(node.machine, kFirstMappingPort, layout.gateway_mapping_count);
+      layout.gateway_by_url[node.get_url()] = index;
     }
     layout.node_by_client_address[node.client_address] = index;
   }
@@ -147,7 +147,7 @@ std::optional<EndpointIndex> ClusterLayout::find_node(const SocketAddress& addre
   }
   for (EndpointIndex gateway = relay_count; gateway < server_count; ++gateway) {
     const SocketAddress& first = nodes[gateway].first_mapping_address;
-    if (address >= first && address < first.with_port(first.port + kGatewayMappingCount)) {
+    if (address >= first && address < first.with_port(first.port + gateway_mapping_count)) {
       return gateway;
     }
   }
@@ -155,7 +155,8 @@ std::optional<EndpointIndex> ClusterLayout::find_node(const SocketAddress& addre
 }
 
 SocketAddress ClusterLayout::get_alias_address(EndpointIndex gateway, EndpointIndex node) const {
-  return nodes[node].peer_listen_address.with_port(kFirstAliasPort + gateway - relay_count);
+  return nodes[node].peer_listen_address.with_port(kFirstMappingPort + gateway_mapping_count +
+                                                   gateway - relay_count);
 }
 
 std::vector<EndpointIndex> ClusterLayout::rank_gateways(const PlannedParticipant& plan) const {
@@ -176,11 +177,16 @@ size_t count_local_nodes(const ClusterLayout& layout) {
 
 ClusterLayout create_cluster_layout(const Scenario& scenario, const Machines& machines,
                                     uint32_t loopback_block, size_t participant_count) {
-  ClusterLayout layout{.machines = machines};
+  const Environment& environment = scenario.environment;
+  ClusterLayout layout{
+      .machines = machines,
+      .gateway_thread_count = environment.threads_per_gateway,
+      .gateway_connection_count = environment.connections_per_gateway,
+      .gateway_mapping_count =
+          std::max(environment.connections_per_gateway.value_or(0), kMinGatewayMappingCount)};
   const size_t relay_machine_count = add_servers(scenario, layout);
   add_directories(scenario, participant_count, layout);
   if (machines.is_distributed()) {
-    const Environment& environment = scenario.environment;
     check_machines(environment, machines, relay_machine_count,
                    layout.server_count > layout.relay_count);
     layout.monitor_machine = environment.relay_machine_count;

@@ -33,9 +33,6 @@ enum class NodeRole : uint8_t { kRelay, kGateway, kDirectory };
 // The subcommand of `listcast` that runs the node.
 std::string get_name(NodeRole role);
 
-// How many of a gateway's client sockets the proxy maps at a time.
-inline constexpr uint16_t kGatewayMappingCount = 512;
-
 struct NodeLayout {
   std::string name;
   NodeRole role = NodeRole::kRelay;
@@ -51,7 +48,8 @@ struct NodeLayout {
   SocketAddress peer_listen_address;
   SocketAddress peer_advertised_address;
   SocketAddress peer_tunnel_address;
-  // Only of a gateway. Others see its client sockets at kGatewayMappingCount ports from the second.
+  // Only of a gateway. Others see its client sockets at gateway_mapping_count ports from the
+  // second.
   SocketAddress http_address;
   SocketAddress first_mapping_address;
 
@@ -79,6 +77,12 @@ struct ClusterLayout {
   // The relays and gateways, which carry the media.
   size_t server_count = 0;
   absl::flat_hash_map<SocketAddress, EndpointIndex> node_by_client_address;
+  absl::flat_hash_map<std::string, EndpointIndex> gateway_by_url;
+  // Absent: the gateway's defaults.
+  std::optional<size_t> gateway_thread_count;
+  std::optional<size_t> gateway_connection_count;
+  // How many of a gateway's client sockets the proxy maps at a time.
+  size_t gateway_mapping_count = 0;
   size_t monitor_machine = 0;
   SocketAddress monitor_address;
   size_t first_participant_machine = 0;

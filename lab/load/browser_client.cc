@@ -10,8 +10,10 @@ using history::Result;
 
 // More relays of one site than any scenario fails.
 constexpr size_t kMaxListedRelayCount = 8;
+// The length of a gateway's answer to GET /v1/gateways.
+constexpr size_t kMaxListedGatewayCount = 24;
 
-// As on the meeting page: the gateway that has served it, and then all others, by turns of sites.
+// As on the meeting page: the gateway that has served it, and then others, by turns of sites.
 std::vector<std::string> list_gateway_urls(const ClusterLayout& layout,
                                            const PlannedParticipant& plan) {
   std::vector<browser::GatewayEntry> entries;
@@ -20,7 +22,9 @@ std::vector<std::string> list_gateway_urls(const ClusterLayout& layout,
     entries.push_back({node.get_url(), std::to_string(node.site)});
   }
   entries.front().site.clear();
-  return browser::interleave_sites(entries);
+  std::vector<std::string> urls = browser::interleave_sites(entries);
+  urls.resize(std::min(urls.size(), kMaxListedGatewayCount));
+  return urls;
 }
 
 std::vector<std::string> list_preferred_relays(const MachineContext& machine, size_t own_site,
@@ -204,6 +208,7 @@ void BrowserClient::join_source(uint32_t source_participant) {
 
 void BrowserClient::set_gateway(EndpointIndex gateway) {
   gateway_ = gateway;
+  is_connection_recorded_ = false;
   history::GatewayUse use{to_event_time(context_.now), participant_};
   if (gateway != kNoEndpoint) {
     ++connection_count_;
@@ -213,6 +218,16 @@ void BrowserClient::set_gateway(EndpointIndex gateway) {
   }
   context_.machine.attachments[participant_] = gateway == kNoEndpoint ? 0 : gateway + 1;
   context_.events.record_event(std::move(use));
+}
+
+void BrowserClient::record_connection() {
+  if (is_connection_recorded_ || gateway_ == kNoEndpoint || current_stay_ == nullptr ||
+      !current_stay_->session.can_carry_media()) {
+    return;
+  }
+  is_connection_recorded_ = true;
+  context_.events.record_event(history::GatewayConnection{
+      to_event_time(context_.now), participant_, context_.machine.layout.nodes[gateway_].name});
 }
 
 void BrowserClient::update_media() {
@@ -243,6 +258,7 @@ void BrowserClient::handle_datagram(Datagram& datagram) {
   if (current_stay_ == nullptr) return;
   current_stay_->session.handle_datagram(context_.now, datagram.due_time, datagram.destination.port,
                                          datagram.source, datagram.get_bytes());
+  record_connection();
 }
 
 void BrowserClient::handle_timeout() {
@@ -250,6 +266,7 @@ void BrowserClient::handle_timeout() {
   if (current_stay_ != nullptr) send_due_media(*current_stay_);
   for (const auto& stay : stays_) stay->session.handle_timeout(context_.now);
   std::erase_if(stays_, [](const auto& stay) { return stay->session.has_ended(); });
+  record_connection();
 }
 
 TimePoint BrowserClient::get_next_deadline() const {

@@ -31,6 +31,7 @@ class BrowserClient final : public Client {
 
   void request_join();
   void set_gateway(EndpointIndex gateway);
+  void record_connection();
   void count_gateway_packet();
   void send_due_media(Stay& stay);
 
@@ -40,6 +41,8 @@ class BrowserClient final : public Client {
   browser::Page page_;
   std::set<uint32_t> left_sources_;
   EndpointIndex gateway_ = kNoEndpoint;
+  // Whether the history has the GatewayConnection to gateway_.
+  bool is_connection_recorded_ = false;
   // Wraps.
   uint8_t connection_count_ = 0;
   // Whether the next join begins an incarnation, because the last membership has ended.

@@ -69,9 +69,8 @@ BrowserNetwork::BrowserNetwork(ThreadContext& context, const PlannedParticipant&
 
 EndpointIndex BrowserNetwork::find_gateway(const std::string& url) const {
   const ClusterLayout& layout = context_.machine.layout;
-  for (EndpointIndex gateway = layout.relay_count; gateway < layout.server_count; ++gateway) {
-    if (layout.nodes[gateway].get_url() == url) return gateway;
-  }
+  if (const auto entry = layout.gateway_by_url.find(url); entry != layout.gateway_by_url.end())
+    return entry->second;
   throw std::runtime_error("a gateway has named the URL " + url +
                            ", which no gateway of the run has");
 }

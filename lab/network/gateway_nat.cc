@@ -46,7 +46,7 @@ GatewayNat::Mapping& GatewayNat::get_mapping(const SocketAddress& client) {
   if (const auto mapping = mappings_by_client_.find(client); mapping != mappings_by_client_.end()) {
     return *mapping->second;
   }
-  if (mappings_.size() < kGatewayMappingCount) {
+  if (mappings_.size() < layout_.gateway_mapping_count) {
     const SocketAddress& first = layout_.nodes[gateway_].first_mapping_address;
     const SocketAddress address = first.with_port(first.port + mappings_.size());
     mappings_.push_back(

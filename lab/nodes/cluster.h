@@ -37,6 +37,7 @@ class Node {
   virtual void restore_snapshot(const std::string& /*name*/) {}
 
   // These return nothing while no process exists.
+  virtual std::optional<pid_t> find_pid() const { return {}; }
   virtual std::optional<Duration> read_cpu_time() const { return {}; }
   virtual std::optional<Duration> read_cpu_wait_time() const { return {}; }
   virtual std::optional<size_t> read_resident_bytes() const { return {}; }
@@ -50,6 +51,8 @@ class Cluster {
   virtual Node* find_process(EndpointIndex node) const = 0;
   virtual const Node* find_monitor() const = 0;
 
+  // Thread-safe.
+  virtual bool is_node_ready(EndpointIndex /*node*/) const { return true; }
   // Returns the name of a node, of any machine, that has not yet been seen ready.
   virtual std::optional<std::string> find_unready_node() = 0;
   // Describes, once, each process that has exited although nothing killed it.

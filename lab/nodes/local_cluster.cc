@@ -15,6 +15,15 @@ namespace {
 // With equal shares, hundreds of relays would starve the few directory nodes and the timeline.
 constexpr int kRelayNiceIncrement = 3;
 
+std::vector<std::string> list_gateway_arguments(const ClusterLayout& layout) {
+  std::vector<std::string> arguments;
+  if (const auto count = layout.gateway_thread_count)
+    arguments.push_back("--threads=" + std::to_string(*count));
+  if (const auto count = layout.gateway_connection_count)
+    arguments.push_back("--max-connections=" + std::to_string(*count));
+  return arguments;
+}
+
 }  // namespace
 
 LocalCluster::LocalCluster(const ClusterLayout& layout, const cluster::GeneratedCluster& cluster,
@@ -34,7 +43,8 @@ LocalCluster::LocalCluster(const ClusterLayout& layout, const cluster::Generated
 
                               tracks_unsynced_writes,
                               cpus.shared,
-                              has_many_nodes(layout) ? kRelayNiceIncrement : 0};
+                              has_many_nodes(layout) ? kRelayNiceIncrement : 0,
+                              list_gateway_arguments(layout)};
   cluster::save_cluster_config(settings.cluster_file, cluster.config);
   cluster::save_cluster_keys(settings.keys_file, cluster.keys);
   for (EndpointIndex index = 0; index < layout.nodes.size(); ++index) {
@@ -69,14 +79,17 @@ admin::AdminClient LocalCluster::create_admin_client(const SocketAddress& addres
   return {address.get_host(), address.port, admin_token_};
 }
 
+bool LocalCluster::is_node_ready(EndpointIndex node) const {
+  return create_admin_client(layout_.nodes[node].admin_address).is_ready();
+}
+
 std::optional<std::string> LocalCluster::find_unready_node() {
   for (const NodeLayout& node : std::span(layout_.nodes).subspan(ready_count_)) {
     if (node.role == NodeRole::kDirectory)
       advance_directory_start(create_admin_client(node.admin_address));
   }
   for (; ready_count_ < layout_.nodes.size(); ++ready_count_) {
-    const NodeLayout& node = layout_.nodes[ready_count_];
-    if (!create_admin_client(node.admin_address).is_ready()) return node.name;
+    if (!is_node_ready(ready_count_)) return layout_.nodes[ready_count_].name;
   }
   return {};
 }
@@ -100,8 +113,10 @@ std::optional<std::vector<telemetry::PublishedVerdict>> LocalCluster::fetch_verd
 }
 
 std::vector<uint64_t> LocalCluster::read_server_drop_counts() const {
-  const auto drop_counts = read_socket_drop_counts();
   std::vector<uint64_t> totals(layout_.server_count);
+  // A participant machine's table has thousands of sockets, and none of a server.
+  if (count_local_nodes(layout_) == 0) return totals;
+  const auto drop_counts = read_socket_drop_counts();
   for (EndpointIndex server = 0; server < layout_.server_count; ++server) {
     const NodeLayout& node = layout_.nodes[server];
     if (!layout_.is_local(node)) continue;

@@ -28,6 +28,7 @@ class LocalCluster final : public Cluster {
 
   Node* find_process(EndpointIndex node) const override { return processes_[node].get(); }
   const Node* find_monitor() const override { return processes_.back().get(); }
+  bool is_node_ready(EndpointIndex node) const override;
   std::optional<std::string> find_unready_node() override;
   std::vector<std::string> detect_crashes() override;
   std::vector<uint64_t> read_server_drop_counts() const override;

@@ -47,12 +47,15 @@ NodeProcess::NodeProcess(const NodeSettings& settings, const std::string& role,
                      settings.log_directory / (name + ".log"),
                      {},
                      settings.cpus} {
-  if (role == "gateway") return;
+  std::vector<std::string>& arguments = spawn_options_.arguments;
+  if (role == "gateway") {
+    std::ranges::copy(settings.gateway_arguments, std::back_inserter(arguments));
+    return;
+  }
   if (role == "relay") {
     spawn_options_.nice_increment = settings.relay_nice_increment;
     return;
   }
-  std::vector<std::string>& arguments = spawn_options_.arguments;
   const NodeDisk& disk = disk_.emplace(settings.disk_directory / name);
   arguments.insert(arguments.end(), {"--data-directory", disk.get_data_directory()});
   if (role != "directory") return;
@@ -138,6 +141,11 @@ std::optional<std::string> NodeProcess::detect_crash() {
   return fmt::format("{} ended unexpectedly with {} {}; see {}", name_,
                      status.si_code == CLD_EXITED ? "exit code" : "signal", status.si_status,
                      spawn_options_.log_file.string());
+}
+
+std::optional<pid_t> NodeProcess::find_pid() const {
+  if (!process_) return {};
+  return process_->get_pid();
 }
 
 std::optional<Duration> NodeProcess::read_cpu_time() const {

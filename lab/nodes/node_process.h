@@ -20,6 +20,7 @@ struct NodeSettings {
   bool tracks_unsynced_writes = false;
   std::vector<int> cpus;
   int relay_nice_increment = 0;
+  std::vector<std::string> gateway_arguments;
 };
 
 // A node that runs as a `listcast` child process.
@@ -45,6 +46,7 @@ class NodeProcess final : public Node {
 
   // Returns a description, once, if the process has exited although nothing killed it.
   std::optional<std::string> detect_crash();
+  std::optional<pid_t> find_pid() const override;
   std::optional<Duration> read_cpu_time() const override;
   std::optional<Duration> read_cpu_wait_time() const override;
   std::optional<size_t> read_resident_bytes() const override;

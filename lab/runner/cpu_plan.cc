@@ -34,7 +34,7 @@ constexpr double kWebRtcParticipantCost = 3;
 // A browser's join, with its standby, costs the generator as much as this many of the SDK's.
 constexpr double kWebRtcJoinCost = 4;
 // The initial joins leave a gateway's CPU mostly idle.
-constexpr double kInitialJoinsPerGatewaySecond = 8;
+constexpr double kInitialJoinsPerGatewayThreadSecond = 8;
 // Each browser has its own sockets at the proxy, which therefore moves small batches.
 constexpr double kGatewayProxyPacketsPerSecond = 130'000;
 // A join's handshakes cost the client and the nodes a few milliseconds of CPU time together.
@@ -156,7 +156,8 @@ CpuPlan create_cpu_plan(const Scenario& scenario, const RunOptions& options,
   const double node_share = growth_factor * local_node_count / layout.nodes.size();
   std::vector<int> cpus = io::list_allowed_cpus();
   CpuPlan plan{.node_cpus = dedicate_relay_cpus(scenario, layout, cpus)};
-  if (options.pins_threads) dedicate_gateway_cpus(layout, cpus, plan.node_cpus);
+  if (options.pins_threads && !layout.gateway_thread_count)
+    dedicate_gateway_cpus(layout, cpus, plan.node_cpus);
   const size_t cpu_count = cpus.size();
   // A dedicated participant machine runs no nodes.
   const size_t generator_limit =
@@ -180,10 +181,11 @@ CpuPlan create_cpu_plan(const Scenario& scenario, const RunOptions& options,
   plan.initial_joins_per_second = std::min(
       cpu_count * kJoinsPerCpuSecond, plan.generator_thread_count * kGeneratorJoinsPerSecond * 1.5);
   if (webrtc_count > 0) {
-    const double gateway_count = layout.server_count - layout.relay_count;
+    const double gateway_thread_count =
+        (layout.server_count - layout.relay_count) * layout.gateway_thread_count.value_or(1);
     plan.initial_joins_per_second =
         std::min(plan.initial_joins_per_second,
-                 gateway_count * kInitialJoinsPerGatewaySecond / webrtc_share /
+                 gateway_thread_count * kInitialJoinsPerGatewayThreadSecond / webrtc_share /
                      (machines.get_count() - layout.first_participant_machine));
   }
   // A few dozen busy nodes need most of the machine at times, which a fixed division would deny

@@ -10,6 +10,7 @@
 #include "lab/runner/output_directory.h"
 #include "lab/runner/scenario_run.h"
 #include "lab/summary/machine_summary.h"
+#include "lab/timing/timing_report.h"
 
 namespace listcast::lab {
 namespace {
@@ -26,6 +27,19 @@ check::Report create_aborted_report(const Scenario& scenario, const std::string&
 }
 
 }  // namespace
+
+check::Report check_history_directory(const Scenario& scenario,
+                                      const std::filesystem::path& directory) {
+  if (!scenario.phases.empty()) {
+    const size_t thread_count = io::list_allowed_cpus().size();
+    const auto history = history::History::read_directory(directory, thread_count);
+    fmt::print(
+        "{}",
+        timing::format_timing_report(
+            scenario, {{0, timing::measure_task_times(scenario, history, thread_count)}}, history));
+  }
+  return check::check_history(scenario, directory);
+}
 
 int print_report(const check::Report& report) {
   fmt::print("{}{}\n", check::format_summary(report), check::format_result_line(report));
@@ -67,7 +81,8 @@ int run_and_check_scenario(const Scenario& scenario, const std::filesystem::path
                path.string());
     return 0;
   }
-  const check::Report report = check::check_history(scenario, options.output_directory / "history");
+  const check::Report report =
+      check_history_directory(scenario, options.output_directory / "history");
   if (is_temporary && check::is_success(report))
     std::filesystem::remove_all(options.output_directory);
   return print_report(report);

@@ -6,6 +6,10 @@
 
 namespace listcast::lab {
 
+// Also prints the timing report, if the scenario has phases.
+check::Report check_history_directory(const Scenario& scenario,
+                                      const std::filesystem::path& directory);
+
 // Prints the checks and the result line, and returns the exit code.
 int print_report(const check::Report& report);
 

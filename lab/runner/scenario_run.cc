@@ -9,7 +9,9 @@
 #include "lab/runner/cpu_plan.h"
 #include "lab/runner/discard_poller.h"
 #include "lab/runner/load_log.h"
+#include "lab/runner/readiness_poller.h"
 #include "lab/runner/resource_report.h"
+#include "lab/runner/usage_sampler.h"
 #include "lab/runner/verdict_poller.h"
 #include "lab/timeline/churn_events.h"
 #include "lab/timeline/churn_phases.h"
@@ -92,6 +94,7 @@ class ScenarioRun {
   // Every machine records what all machines know. A merged history takes one of these files.
   EventRecorder shared_events_{history_directory_, std::string(history::kSharedFileStem)};
   NodeProxy proxy_;
+  const TimePoint node_start_time_ = platform_.read_clock();
   const std::unique_ptr<Cluster> nodes_;
   LoadGenerator generator_;
   LoadLog load_log_{options_.output_directory / "logs" / "load.tsv", layout_, *nodes_,
@@ -113,6 +116,9 @@ class ScenarioRun {
   std::optional<NodeUsage> usage_;
   std::optional<VerdictPoller> poller_;
   std::optional<DiscardPoller> discard_poller_;
+  // These two serve the timing report.
+  std::optional<UsageSampler> usage_sampler_;
+  std::optional<ReadinessPoller> readiness_poller_;
 };
 
 ScenarioRun::ScenarioRun(const Scenario& scenario, const RunOptions& options, Backend& backend,
@@ -139,6 +145,9 @@ ScenarioRun::ScenarioRun(const Scenario& scenario, const RunOptions& options, Ba
   for (size_t i = 0; i < cpu_plan_.emulator_cpus.size(); ++i) {
     threads[i]->pin_thread(cpu_plan_.emulator_cpus[i]);
   }
+  if (scenario.phases.empty()) return;
+  usage_sampler_.emplace(layout_, *nodes_, events_);
+  readiness_poller_.emplace(platform_, layout_, *nodes_, node_start_time_);
 }
 
 void ScenarioRun::execute_run() {
@@ -203,6 +212,8 @@ void ScenarioRun::check_health() {
     events_.record_event(history::Stall{to_event_time(platform_.read_clock()),
                                         to_event_time(*stall_time), options_.machines.own_index});
   }
+  if (usage_sampler_) usage_sampler_->take_due_sample();
+  if (readiness_poller_) readiness_poller_->record_starts(events_);
   for (const std::string& description : nodes_->detect_crashes()) {
     if (origin_ == TimePoint()) throw std::runtime_error(description);
     events_.record_event(history::RunError{description});
@@ -333,7 +344,9 @@ void ScenarioRun::add_checked_step(double time_s, const std::string& name,
 }
 
 void ScenarioRun::apply_fault(size_t fault_index) {
+  const TimePoint start_time = platform_.read_clock();
   history::AppliedFault record = faults_.apply_fault(fault_index);
+  if (readiness_poller_) readiness_poller_->watch_started_nodes(start_time);
   const Fault& fault = scenario_.faults[fault_index];
   const std::vector<std::string>& nodes = record.target.nodes;
   fmt::print(options_.progress_file, "{} s: {}, {} nodes{}, {} participants, {} links\n",

@@ -90,6 +90,13 @@ std::string_view get_name(Metric metric) {
   return kMetricNames[static_cast<size_t>(metric)];
 }
 
+Window parse_window(const JsonField& field) {
+  const std::vector<JsonField> bounds = field.get_elements();
+  if (bounds.size() != 2) field.throw_error("expected [from, to]");
+  const double from_s = bounds[0].get_number(-kMaxDurationS, kMaxDurationS);
+  return {from_s, bounds[1].get_number(from_s, kMaxDurationS)};
+}
+
 Expectation parse_expectation(const JsonField& field, const Scenario& scenario) {
   field.check_keys({"promise", "basis", "metric", "operator", "threshold", "window_s", "filter"});
   Expectation expectation;
@@ -99,12 +106,7 @@ Expectation parse_expectation(const JsonField& field, const Scenario& scenario) 
   if (expectation.comparison != Comparison::kReport) {
     expectation.threshold = field["threshold"].get_number(-JsonField::kMaxNumber);
   }
-  if (const auto window = field.find_key("window_s")) {
-    const std::vector<JsonField> bounds = window->get_elements();
-    if (bounds.size() != 2) window->throw_error("expected [from, to]");
-    const double from_s = bounds[0].get_number(-kMaxDurationS, kMaxDurationS);
-    expectation.window = Window{from_s, bounds[1].get_number(from_s, kMaxDurationS)};
-  }
+  if (const auto window = field.find_key("window_s")) expectation.window = parse_window(*window);
   if (const auto filter = field.find_key("filter")) {
     expectation.filter = parse_filter(*filter, scenario);
   }

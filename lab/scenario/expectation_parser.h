@@ -5,6 +5,8 @@
 
 namespace listcast::lab {
 
+Window parse_window(const JsonField& field);
+
 // `scenario` already holds the groups, link classes and faults that a filter names.
 Expectation parse_expectation(const JsonField& field, const Scenario& scenario);
 

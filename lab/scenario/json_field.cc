@@ -118,9 +118,10 @@ double JsonField::get_number_or(std::string_view key, double fallback, double mi
   return field ? field->get_number(min, max) : fallback;
 }
 
-std::optional<size_t> JsonField::find_integer(std::string_view key) const {
+std::optional<size_t> JsonField::find_integer(std::string_view key, uint64_t min,
+                                              uint64_t max) const {
   const auto field = find_key(key);
-  return field ? std::optional<size_t>(field->get_integer()) : std::nullopt;
+  return field ? std::optional<size_t>(field->get_integer(min, max)) : std::nullopt;
 }
 
 size_t JsonField::find_name(std::string_view name, std::span<const std::string_view> names) const {

@@ -16,6 +16,7 @@ namespace listcast::lab {
 class JsonField {
  public:
   static constexpr double kMaxNumber = 1e15;
+  static constexpr uint64_t kMaxInteger = 100'000'000;
 
   JsonField(const nlohmann::json& value, std::string path)
       : value_(&value), path_(std::move(path)) {}
@@ -41,14 +42,15 @@ class JsonField {
   std::string get_string() const;
   double get_number(double min = 0, double max = kMaxNumber) const;
   double get_positive_number(double max = kMaxNumber) const;
-  uint64_t get_integer(uint64_t min = 0, uint64_t max = 100'000'000) const;
+  uint64_t get_integer(uint64_t min = 0, uint64_t max = kMaxInteger) const;
 
   // These return the default when `key` is absent.
   bool get_flag(std::string_view key) const;
   std::string get_string_or_empty(std::string_view key) const;
   double get_number_or(std::string_view key, double fallback, double min = 0,
                        double max = kMaxNumber) const;
-  std::optional<size_t> find_integer(std::string_view key) const;
+  std::optional<size_t> find_integer(std::string_view key, uint64_t min = 0,
+                                     uint64_t max = kMaxInteger) const;
 
   // The index of `name` in `names`.
   size_t find_name(std::string_view name, std::span<const std::string_view> names) const;

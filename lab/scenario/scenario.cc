@@ -15,6 +15,9 @@
 namespace listcast::lab {
 namespace {
 
+constexpr size_t kMaxThreadsPerGateway = 64;
+// The proxy has a port for each, below the ephemeral ports.
+constexpr size_t kMaxConnectionsPerGateway = 12000;
 constexpr int kMaxNestingDepth = 32;
 constexpr size_t kMaxPacketBytes = 65507;
 // No browser sends larger RTP payloads, and a gateway splits them.
@@ -75,11 +78,16 @@ auto parse_named_items(const JsonField& field, ParseItem parse_item) {
   return items;
 }
 
+Phase parse_phase(const JsonField& field) {
+  field.check_keys({"name", "window_s"});
+  return {field["name"].get_string(), parse_window(field["window_s"])};
+}
+
 Environment parse_environment(const JsonField& field) {
   field.check_keys({"machine_count", "cores_per_machine", "relay_machine_count",
                     "relays_per_machine", "directory_machine_count", "participant_machine_count",
                     "wall_clock_offset_max_ms", "required_pps_per_machine", "reduced_profile",
-                    "estimated_initial_load"});
+                    "estimated_initial_load", "threads_per_gateway", "connections_per_gateway"});
   return {field["machine_count"].get_integer(1),
           field["cores_per_machine"].get_integer(1),
           field.find_integer("relay_machine_count").value_or(0),
@@ -87,7 +95,9 @@ Environment parse_environment(const JsonField& field) {
           field.find_integer("directory_machine_count").value_or(0),
           field.find_integer("participant_machine_count").value_or(0),
           field.get_number_or("wall_clock_offset_max_ms", 0),
-          field.get_number_or("required_pps_per_machine", 0)};
+          field.get_number_or("required_pps_per_machine", 0),
+          field.find_integer("threads_per_gateway", 1, kMaxThreadsPerGateway),
+          field.find_integer("connections_per_gateway", 1, kMaxConnectionsPerGateway)};
 }
 
 Site parse_site(const JsonField& field) {
@@ -309,7 +319,7 @@ Scenario parse_scenario(std::string_view json_text, bool reduced) {
   const JsonField root(document, "");
   root.check_keys({"name", "purpose", "detects", "estimated_initial_load", "seed", "duration_s",
                    "warmup_s", "environment", "sites", "inter_site_one_way_delay_ms", "directory",
-                   "calls", "media", "home_links", "churn", "faults", "expect"});
+                   "calls", "media", "home_links", "churn", "faults", "expect", "phases"});
   Scenario scenario;
   scenario.name = root.get_string_or_empty("name");
   scenario.seed = root["seed"].get_integer(0, UINT64_MAX);
@@ -329,6 +339,8 @@ Scenario parse_scenario(std::string_view json_text, bool reduced) {
   scenario.calls = parse_named_items(
       root["calls"], [&](const JsonField& field) { return parse_call_group(field, scenario); });
   parse_timeline(root, scenario);
+  if (const auto phases = root.find_key("phases"))
+    scenario.phases = parse_named_items(*phases, parse_phase);
   for (const JsonField& field : root["expect"].get_elements()) {
     scenario.expect.push_back(parse_expectation(field, scenario));
   }

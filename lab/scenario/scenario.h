@@ -39,6 +39,9 @@ struct Environment {
   size_t participant_machine_count = 0;
   double wall_clock_offset_max_ms = 0;
   double required_pps_per_machine = 0;
+  // Absent: the gateway's defaults.
+  std::optional<size_t> threads_per_gateway;
+  std::optional<size_t> connections_per_gateway;
 };
 
 struct Site {
@@ -163,6 +166,12 @@ struct ChurnEvent {
   std::optional<size_t> request_count;  // In total. Absent: one per selected participant.
 };
 
+// A part of the run with its own rows in the timing report.
+struct Phase {
+  std::string name;
+  Window window;
+};
+
 struct Scenario {
   std::string name;
   uint64_t seed = 1;
@@ -179,6 +188,7 @@ struct Scenario {
   std::vector<ChurnEvent> churn_events;
   std::vector<Fault> faults;  // In file order.
   std::vector<Expectation> expect;
+  std::vector<Phase> phases;
 };
 
 // In such a scenario all media is RTP, also between SDK participants.

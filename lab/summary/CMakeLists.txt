@@ -1,2 +1,2 @@
 find_package(ZLIB REQUIRED)
-listcast_add_library(lab_summary listcast_lab_check ZLIB::ZLIB)
+listcast_add_library(lab_summary listcast_lab_timing ZLIB::ZLIB)

@@ -6,6 +6,7 @@
 
 #include "lab/check/checker.h"
 #include "lab/summary/call_results.h"
+#include "lab/timing/task_times.h"
 
 namespace listcast::lab {
 
@@ -18,6 +19,8 @@ struct MachineSummary {
   // Enough for the metrics that span machines: faults, drops, verdicts, loads and validity.
   std::vector<history::Event> events;
   std::vector<CallResult> calls;
+  // Empty in a scenario without phases.
+  timing::PhaseTimes times;
 };
 
 MachineSummary summarize_history(const Scenario& scenario, size_t machine,

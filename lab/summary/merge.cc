@@ -5,6 +5,8 @@
 
 #include <set>
 
+#include "lab/timing/timing_report.h"
+
 namespace listcast::lab {
 namespace {
 
@@ -175,7 +177,8 @@ std::vector<std::string> find_merge_errors(const Scenario& scenario,
     missing_machines.insert(machine);
   for (const MachineSummary& summary : summaries) {
     if (missing_machines.erase(summary.machine) == 0 ||
-        (!summary.measurements.empty() && summary.measurements.size() != scenario.expect.size())) {
+        (!summary.measurements.empty() && summary.measurements.size() != scenario.expect.size()) ||
+        (!summary.times.empty() && summary.times.rbegin()->first.first > scenario.phases.size())) {
       throw std::runtime_error(fmt::format(
           "the summary of machine {} is repeated, or is of another scenario", summary.machine));
     }
@@ -200,7 +203,9 @@ MergedReport merge_summaries(const Scenario& scenario,
   history::History history;
   for (const std::string& error : errors) history.add_event(history::RunError{error});
   std::vector<Part> machines;
+  std::map<size_t, timing::PhaseTimes> times;
   for (const MachineSummary& summary : summaries) {
+    times[summary.machine] = summary.times;
     if (!summary.measurements.empty()) machines.push_back({summary.machine, &summary.measurements});
     for (const history::Event& event : summary.events) history.add_event(event);
   }
@@ -209,6 +214,8 @@ MergedReport merge_summaries(const Scenario& scenario,
   MergedReport merged{
       check::check_history(scenario, history, 1),
       describe_stalls(scenario, history) + describe_punctual_calls(scenario, summaries)};
+  if (!scenario.phases.empty())
+    merged.notes = timing::format_timing_report(scenario, times, history) + merged.notes;
   for (size_t index = 0; index < scenario.expect.size(); ++index) {
     const Expectation& expectation = scenario.expect[index];
     if (get_aggregation(expectation) == Aggregation::kEvents) continue;

@@ -7,7 +7,7 @@ namespace listcast::lab {
 struct MergedReport {
   // Over all machines. A percentile is that of the worst machine.
   check::Report report;
-  // For a person: the machines that stalled, and the checks of calls without the
+  // For a person: the timing report, the machines that stalled, and the checks of calls without the
   // machines that were late.
   std::string notes;
 };

@@ -9,6 +9,13 @@
 #include "lab/summary/machine_summary.h"
 
 namespace listcast::lab {
+namespace timing {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Histogram, counts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TaskTimes, durations, limits, first_start_ns, last_end_ns,
+                                   last_task, last_node)
+
+}  // namespace timing
 namespace {
 
 using nlohmann::json;
@@ -60,7 +67,8 @@ std::vector<check::Measurement> decode_measurements(const json& entries) {
 void save_summary(const MachineSummary& summary, const std::filesystem::path& path) {
   json header{{"machine", summary.machine},
               {"measurements", encode_measurements(summary.measurements)},
-              {"calls", json::array()}};
+              {"calls", json::array()},
+              {"times", summary.times}};
   for (const CallResult& call : summary.calls) {
     header["calls"].push_back(
         {{"relays", call.relays}, {"measurements", encode_measurements(call.measurements)}});
@@ -82,6 +90,7 @@ MachineSummary load_summary(const std::filesystem::path& path) {
     for (const json& call : header.at("calls")) {
       summary.calls.push_back({call.at("relays"), decode_measurements(call.at("measurements"))});
     }
+    header.at("times").get_to(summary.times);
     while (std::getline(lines, line)) summary.events.push_back(history::decode_event(line));
     return summary;
   } catch (const std::exception& error) {

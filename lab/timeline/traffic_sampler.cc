@@ -61,11 +61,23 @@ void TrafficSampler::take_sample() {
   }
   const TimePoint now = samples_.emplace_back(std::move(sample)).time;
   if (samples_.size() > kRecentSampleCount) samples_.pop_front();
+  record_directory_load(now);
   if (sample_count_++ % kSamplesPerDropSample != 0) return;
   record_link_drops(now);
   record_socket_drops(now);
   record_starvation(now);
   drop_sample_time_ = now;
+}
+
+// The load generator counts the requests of SDK clients.
+void TrafficSampler::record_directory_load(TimePoint now) {
+  uint32_t total = 0;
+  for (EndpointIndex node = layout_.server_count; node < layout_.nodes.size(); ++node) {
+    for (EndpointIndex gateway = layout_.relay_count; gateway < layout_.server_count; ++gateway)
+      total += proxy_.get_counters(gateway, node).packet_count.get_value();
+  }
+  if (const uint32_t count = total - std::exchange(directory_request_count_, total))
+    events_.record_event(history::DirectoryLoad{to_event_time(now), count});
 }
 
 void TrafficSampler::record_link_drops(TimePoint now) {

@@ -47,6 +47,7 @@ class TrafficSampler final : public TrafficView {
     TimePoint last_drop_time;
   };
 
+  void record_directory_load(TimePoint now);
   void record_link_drops(TimePoint now);
   void record_socket_drops(TimePoint now);
   void record_starvation(TimePoint now);
@@ -59,6 +60,8 @@ class TrafficSampler final : public TrafficView {
   EventRecorder& events_;
   std::deque<Sample> samples_;
   size_t sample_count_ = 0;
+  // From gateways. It wraps.
+  uint32_t directory_request_count_ = 0;
   // As of drop_sample_time_.
   std::vector<LinkTotals> link_totals_;
   std::vector<uint64_t> socket_drop_counts_;

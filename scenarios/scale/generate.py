@@ -23,6 +23,7 @@ SITES = [
     ("dubai", "asia", 25.2, 55.3, 1), ("johannesburg", "africa", -26.2, 28.0, 1),
 ]
 REFERENCE = json.loads((Path(__file__).parent.parent / "reference.json").read_text())
+TARGET_CALL_COUNT = 40000
 FRANKFURT = {"type": "site", "site": "frankfurt"}
 
 
@@ -45,6 +46,10 @@ def create_check(promise: str, metric: str, operator: str = "report",
                  threshold: float | None = None, **options: Any) -> JsonObject:
     return {"promise": promise, "metric": metric, "operator": operator, "threshold": threshold,
             **options}
+
+
+def create_phases(windows: dict[str, tuple[float, float]]) -> list[JsonObject]:
+    return [{"name": name, "window_s": window} for name, window in windows.items()]
 
 
 def create_scenario(name: str, purpose: str, site_count: int, relay_count: int) -> JsonObject:
@@ -87,7 +92,7 @@ def create_control_plane(name: str, purpose: str) -> JsonObject:
     return scenario
 
 
-def create_churn(from_s: int, to_s: int, joins_per_s: int, leaves_per_s: int,
+def create_churn(from_s: int, to_s: int, joins_per_s: float, leaves_per_s: float,
                  whole_calls: bool) -> JsonObject:
     return {"from_s": from_s, "to_s": to_s, "joins_per_s": joins_per_s,
             "leaves_per_s": leaves_per_s, "source_specific_leaves_per_s": 0,
@@ -194,9 +199,85 @@ def create_fleet(machine_count: int) -> JsonObject:
     return scenario
 
 
+def place_gateways(scenario: JsonObject, gateway_count: int) -> int:
+    """Gives each gateway a machine, which also has its share of the site's relays.
+
+    Returns the number of machines. The other sites of the busiest one's region have room for an
+    equal share of its browsers each. A standby needs a second machine in the site.
+    """
+    failing_site, *other_sites = scenario["sites"]
+    neighbors = [site for site in other_sites if site["region"] == failing_site["region"]]
+    weights = [site["participant_weight"]
+               + (failing_site["participant_weight"] / len(neighbors) if site in neighbors else 0)
+               for site in scenario["sites"]]
+    counts = [2] * len(weights)
+    while sum(counts) < gateway_count:
+        counts[max(range(len(counts)), key=lambda index: weights[index] / counts[index])] += 1
+    for site, count in zip(scenario["sites"], counts):
+        site.update(gateway_count=count, gateways_per_machine=1,
+                    relays_per_machine=math.ceil(site["relay_count"] / count))
+    return sum(counts)
+
+
+def create_webrtc(arguments: argparse.Namespace) -> JsonObject:
+    """The target with WebRTC participants. Its churn and its directory shrink with --calls."""
+    share = arguments.calls / TARGET_CALL_COUNT
+    scenario = create_scenario(
+        "webrtc", "Browsers lose their busiest site during a join burst, and regain it.",
+        arguments.sites, arguments.relays_per_site)
+    gateway_count = place_gateways(scenario, arguments.gateways)
+    audio = REFERENCE["media"]["paced"]["audio"]
+    scenario["media"]["muted"] = {"audio": {**audio, "pps": 0}, "video": None}
+    scenario["calls"] = [
+        create_group("background", arguments.calls - arguments.video_calls - arguments.audio_calls,
+                     {"muted": 1}, webrtc_share=1),
+        create_group("video", arguments.video_calls, {"paced": 0.6, "bursty": 0.4}, webrtc_share=1,
+                     excluded_from_churn_phases=True),
+        create_group("audio", arguments.audio_calls, {"audio_only": 1}, webrtc_share=1)]
+    environment = scenario["environment"]
+    environment.update(threads_per_gateway=arguments.gateway_threads, connections_per_gateway=8000)
+    if arguments.participant_machines:
+        directory_machine_count = math.ceil(10 * share)
+        environment.update(
+            machine_count=gateway_count + directory_machine_count + arguments.participant_machines,
+            cores_per_machine=arguments.cores, relay_machine_count=gateway_count,
+            directory_machine_count=directory_machine_count,
+            participant_machine_count=arguments.participant_machines, wall_clock_offset_max_ms=50)
+
+    scenario.update(duration_s=90, warmup_s=10)
+    scenario["churn"]["phases"] = [
+        create_churn(from_s, to_s, joins_per_s * share, 400 * share, whole_calls=True)
+        for from_s, to_s, joins_per_s in ((0, 15, 400), (15, 20, 2000), (20, 30, 400),
+                                          (30, 40, 2000), (40, 85, 400))]
+    # These joiners have somebody to hear.
+    audio_churn_rate = arguments.audio_calls / 50
+    scenario["churn"]["phases"].append(
+        {**create_churn(0, 85, audio_churn_rate, audio_churn_rate, whole_calls=False),
+         "group": "audio"})
+    scenario["faults"] = [{"at_s": 35, "action": "kill", "silent": True, "target": FRANKFURT},
+                          {"at_s": 60, "action": "restart", "target": FRANKFURT}]
+    scenario["phases"] = create_phases(
+        {"steady": (0, 15), "burst": (15, 20), "site loss": (34.9, 40), "outage": (40, 59.9),
+         "return": (59.9, 90)})
+    scenario["expect"] += [
+        create_check("main", "delivery_ratio", ">=", 0.999, window_s=[0, 34]),
+        create_check("main", "added_delay_p99_ms", window_s=[0, 15],
+                     filter={"home_link_classes": ["fast"]}),
+        create_check("P5", "delivery_gap_max_ms", "<=", 3000, filter={"stream": "audio"}),
+        create_check("P5", "delivery_ratio", ">=", 0.999, window_s=[40, 90]),
+        create_check("C2", "delivery_ratio", ">=", 0.999, filter={"exclude_faulted_flows": True}),
+        create_check("joins", "join_ack_p99_ms", "<=", 2000, window_s=[0, 30]),
+        create_check("joins", "join_ack_p99_ms", "<=", 3000, window_s=[30, 85]),
+        create_check("joins", "first_media_p99_ms", "<=", 3000, window_s=[0, 30]),
+        create_check("C4", "directory_peak_requests_per_s", window_s=[15, 35]),
+        create_check("C4", "directory_peak_requests_per_s", window_s=[35, 60]),
+        create_check("C4", "directory_peak_requests_per_s", window_s=[60, 90])]
+    return scenario
+
+
 def create_full_media() -> JsonObject:
     scenario = create_scenario("full-media", "The target load, for `listcast-lab model`.", 20, 30)
-    scenario["calls"] = [{**REFERENCE["calls"][0], "count": 40000}]
+    scenario["calls"] = [{**REFERENCE["calls"][0], "count": TARGET_CALL_COUNT}]
     return scenario
 
 
@@ -243,7 +324,15 @@ def create_machine_faults(machine_count: int, call_count: int) -> JsonObject:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--machines", type=int, default=1, choices=(1, 10, 30, 100, 250, 1000))
-    parser.add_argument("--calls", type=int, default=10, help="for the last two scenarios")
+    parser.add_argument("--calls", type=int, default=10, help="for the last three scenarios")
+    webrtc_options = parser.add_argument_group("webrtc")
+    for name, default, description in (
+            ("--sites", len(SITES), "the first of the 20"), ("--relays-per-site", 30, ""),
+            ("--gateways", 0, "in all, but at least two per site"), ("--gateway-threads", 1, ""),
+            ("--video-calls", 1, "with audio and video"), ("--audio-calls", 1, "with audio only"),
+            ("--participant-machines", 0, "0 runs everything on one machine"),
+            ("--cores", 8, "of each machine")):
+        webrtc_options.add_argument(name, type=int, default=default, help=description)
     generators: dict[str, Callable[[], JsonObject]] = {
         "full-scale": lambda: spread_over_machines(create_full_scale(), arguments.machines),
         "site-return": lambda: spread_over_machines(create_site_return(), arguments.machines),
@@ -251,7 +340,8 @@ def main() -> None:
         "fleet": lambda: create_fleet(arguments.machines),
         "full-media": create_full_media,
         "throughput": lambda: create_throughput(arguments.machines, arguments.calls),
-        "machine-faults": lambda: create_machine_faults(arguments.machines, arguments.calls)}
+        "machine-faults": lambda: create_machine_faults(arguments.machines, arguments.calls),
+        "webrtc": lambda: create_webrtc(arguments)}
     parser.add_argument("name", choices=generators)
     arguments: argparse.Namespace = parser.parse_args()
     allowed_counts = {"throughput": (10, 30, 100), "machine-faults": (10, 30, 100),

@@ -1,0 +1,120 @@
+#include "lab/runner/usage_sampler.h"
+
+#include <fstream>
+#include <sstream>
+
+#include "io/clock.h"
+#include "io/process_resources.h"
+#include "lab/nodes/process_cpu.h"
+
+namespace listcast::lab {
+namespace {
+
+using history::MachineLoad;
+using history::ProcessLoad;
+
+int64_t convert_clock_ticks(int64_t tick_count) {
+  return tick_count * (std::nano::den / ::sysconf(_SC_CLK_TCK));
+}
+
+std::string get_machine_role(const ClusterLayout& layout) {
+  const size_t index = layout.machines.own_index;
+  if (!layout.machines.is_distributed()) return "all";
+  if (index >= layout.first_participant_machine) return "participants";
+  return index >= layout.monitor_machine ? "directory" : "relays and gateways";
+}
+
+// The formats are those of proc_stat(5) and proc_pid_net(5).
+MachineLoad read_machine_totals() {
+  std::string name;
+  std::array<int64_t, 8> ticks{};
+  std::ifstream statistics("/proc/stat");
+  statistics >> name;
+  for (int64_t& count : ticks) statistics >> count;
+  const auto [user, nice, kernel, idle, disk_wait, hard_interrupt, soft_interrupt, steal] = ticks;
+  MachineLoad totals{.user_ns = convert_clock_ticks(user + nice),
+                     .kernel_ns = convert_clock_ticks(kernel),
+                     .interrupt_ns = convert_clock_ticks(hard_interrupt + soft_interrupt),
+                     .disk_wait_ns = convert_clock_ticks(disk_wait),
+                     .steal_ns = convert_clock_ticks(steal)};
+  std::ifstream interfaces("/proc/net/dev");
+  for (std::string line; std::getline(interfaces, line);) {
+    std::istringstream fields(line);
+    std::array<int64_t, 10> counts{};
+    std::getline(fields >> std::ws, name, ':');
+    for (int64_t& count : counts) fields >> count;
+    if (!fields || name == "lo") continue;
+    totals.sent_bytes += counts[8];
+    totals.packet_count += counts[1] + counts[9];
+  }
+  return totals;
+}
+
+// The format is that of proc_pid_stat(5).
+ProcessLoad read_process_totals(pid_t pid) {
+  std::string line;
+  std::getline(std::ifstream("/proc/" + std::to_string(pid) + "/stat"), line);
+  std::istringstream fields(line.substr(line.rfind(')') + 1));
+  std::string ignored_field;
+  for (int number = 3; number < 14; ++number) fields >> ignored_field;
+  int64_t user_ticks = 0;
+  int64_t kernel_ticks = 0;
+  fields >> user_ticks >> kernel_ticks;
+  return {.user_ns = convert_clock_ticks(user_ticks),
+          .kernel_ns = convert_clock_ticks(kernel_ticks),
+          .wait_ns = read_process_cpu_wait_time(pid).count(),
+          .resident_bytes = static_cast<int64_t>(io::read_resident_bytes(pid))};
+}
+
+}  // namespace
+
+UsageSampler::UsageSampler(const ClusterLayout& layout, const Cluster& cluster,
+                           EventRecorder& events)
+    : machine_(layout.machines.own_index),
+      machine_role_(get_machine_role(layout)),
+      events_(events),
+      sample_time_(io::read_clock()),
+      machine_totals_(read_machine_totals()),
+      processes_{{"lab", nullptr, read_process_totals(getpid())}} {
+  for (EndpointIndex index = 0; index < layout.nodes.size(); ++index) {
+    if (const Node* node = cluster.find_process(index))
+      processes_.push_back({get_name(layout.nodes[index].role), node});
+  }
+  if (const Node* monitor = cluster.find_monitor()) processes_.push_back({"monitor", monitor});
+}
+
+void UsageSampler::take_due_sample() {
+  const TimePoint now = io::read_clock();
+  if (now < sample_time_ + 1s) return;
+  const int64_t time_ns = to_event_time(now);
+  const int64_t from_ns = to_event_time(std::exchange(sample_time_, now));
+
+  const MachineLoad previous = std::exchange(machine_totals_, read_machine_totals());
+  MachineLoad machine{time_ns, from_ns, machine_, machine_role_, ::sysconf(_SC_NPROCESSORS_ONLN)};
+  for (const auto counter :
+       {&MachineLoad::user_ns, &MachineLoad::kernel_ns, &MachineLoad::interrupt_ns,
+        &MachineLoad::disk_wait_ns, &MachineLoad::steal_ns, &MachineLoad::sent_bytes,
+        &MachineLoad::packet_count}) {
+    machine.*counter = machine_totals_.*counter - previous.*counter;
+  }
+  events_.record_event(std::move(machine));
+
+  std::map<std::string, ProcessLoad> roles;
+  for (Process& process : processes_) {
+    const std::optional<pid_t> pid = process.node ? process.node->find_pid() : getpid();
+    const ProcessLoad last =
+        std::exchange(process.totals, pid ? read_process_totals(*pid) : ProcessLoad());
+    ProcessLoad& load =
+        roles.try_emplace(process.role, ProcessLoad{time_ns, from_ns, machine_, process.role})
+            .first->second;
+    // A restart resets the counters, and a thread's exit takes its wait time with it.
+    for (const auto counter :
+         {&ProcessLoad::user_ns, &ProcessLoad::kernel_ns, &ProcessLoad::wait_ns}) {
+      load.*counter += std::max<int64_t>(process.totals.*counter - last.*counter, 0);
+    }
+    load.resident_bytes += process.totals.resident_bytes;
+  }
+  for (auto& [role, load] : roles) events_.record_event(std::move(load));
+}
+
+}  // namespace listcast::lab

@@ -1,0 +1,1 @@
+listcast_add_library(lab_timing listcast_lab_check)
