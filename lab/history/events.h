@@ -300,7 +300,7 @@ struct MachineLoad {
   int64_t interrupt_ns = 0;
   int64_t disk_wait_ns = 0;
   int64_t steal_ns = 0;
-  // Of all interfaces but the loopback. The packets are those of both directions.
+  // Of the interface with the machine's address. The packets are those of both directions.
   int64_t sent_bytes = 0;
   int64_t packet_count = 0;
 };

@@ -60,6 +60,7 @@ struct NodeLayout {
 // non-loopback addresses.
 struct ClusterLayout {
   bool is_local(const NodeLayout& node) const { return node.machine == machines.own_index; }
+  bool has_participants() const { return machines.own_index >= first_participant_machine; }
   EndpointIndex get_participant_endpoint(uint32_t participant) const {
     return nodes.size() + participant;
   }

@@ -17,9 +17,10 @@ constexpr Duration kBackgroundTimeSlice = 400us;
 // Bounds how often all participants of a thread are listed.
 constexpr Duration kUplinkLossDuration = 5s;
 
-Duration get_poll_interval(const Scenario& scenario) {
+Duration get_poll_interval(const MachineContext& machine) {
+  if (!machine.layout.has_participants()) return kUnusedPollInterval;
   Duration interval = 1ms;
-  for (const HomeLinkClass& link_class : scenario.home_links.classes) {
+  for (const HomeLinkClass& link_class : machine.scenario.home_links.classes) {
     interval = std::min(interval, from_seconds(link_class.delay_ms / 1000));
   }
   return std::max<Duration>(interval, 250us);
@@ -39,7 +40,7 @@ std::string get_file_name(const MachineContext& machine, size_t thread_index) {
 
 GeneratorThread::GeneratorThread(MachineContext& machine, const GeneratorOptions& options,
                                  size_t thread_index)
-    : EmulatorThread(machine.platform, get_poll_interval(machine.scenario), options.uses_gro,
+    : EmulatorThread(machine.platform, get_poll_interval(machine), options.uses_gro,
                      emulation::FastRandom(get_thread_seed(machine, thread_index), 0)),
       context_{machine,
                *this,

@@ -14,6 +14,9 @@
 
 namespace listcast::lab {
 
+// Of a thread without work: a proxy on a participant machine, or a generator on any other.
+inline constexpr Duration kUnusedPollInterval = 100ms;
+
 void set_thread_affinity(pthread_t thread, const std::vector<int>& cpus);
 
 // The event loop that the load generator and the node proxy share: it polls sockets, holds

@@ -6,8 +6,8 @@ namespace listcast::lab {
 
 class NodeProxy::Worker final : public EmulatorThread {
  public:
-  Worker(Platform& platform, NodeProxy& proxy, emulation::FastRandom random)
-      : EmulatorThread(platform, kProxyPollInterval, /*uses_gro=*/true, random), proxy_(proxy) {}
+  Worker(Platform& platform, NodeProxy& proxy, Duration poll_interval, emulation::FastRandom random)
+      : EmulatorThread(platform, poll_interval, /*uses_gro=*/true, random), proxy_(proxy) {}
 
   LossDetector loss_detector;
 
@@ -22,8 +22,11 @@ class NodeProxy::Worker final : public EmulatorThread {
 NodeProxy::NodeProxy(Platform& platform, const ClusterLayout& layout, size_t thread_count,
                      uint64_t seed)
     : links_(layout), gateways_by_port_(UINT16_MAX + 1), gateway_nats_(layout.nodes.size()) {
+  const Duration poll_interval =
+      count_local_nodes(layout) > 0 ? kProxyPollInterval : kUnusedPollInterval;
   for (size_t i = 0; i < thread_count; ++i) {
-    threads_.push_back(std::make_unique<Worker>(platform, *this, emulation::FastRandom(~seed, i)));
+    threads_.push_back(
+        std::make_unique<Worker>(platform, *this, poll_interval, emulation::FastRandom(~seed, i)));
   }
   for (EndpointIndex index = 0; index < layout.nodes.size(); ++index) {
     const NodeLayout& node = layout.nodes[index];

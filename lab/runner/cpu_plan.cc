@@ -149,7 +149,7 @@ CpuPlan create_cpu_plan(const Scenario& scenario, const RunOptions& options,
 
   const Machines& machines = layout.machines;
   const double participant_share =
-      machines.own_index < layout.first_participant_machine
+      !layout.has_participants()
           ? 0
           : growth_factor / (machines.get_count() - layout.first_participant_machine);
   const double local_node_count = count_local_nodes(layout);

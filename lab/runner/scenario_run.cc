@@ -57,6 +57,8 @@ class ScenarioRun {
   std::string get_machine_name() const {
     return fmt::format("machine{}", options_.machines.own_index);
   }
+  // With several machines.
+  Duration get_lead_time() const { return options_.start_time - platform_.read_wall_clock(); }
   std::vector<EmulatorThread*> list_emulator_threads() const;
 
   void check_health();
@@ -155,7 +157,7 @@ void ScenarioRun::execute_run() {
     shared_events_.record_event(
         history::Node{node.name, kHistoryRoles[static_cast<size_t>(node.role)], node.site});
   }
-  if (options_.machines.own_index >= layout_.first_participant_machine) wait_for_nodes();
+  if (layout_.has_participants()) wait_for_nodes();
   establish_calls();
   choose_origin();
   schedule_steps();
@@ -264,7 +266,14 @@ void ScenarioRun::establish_calls() {
     wait_until(platform_.read_clock() + kSetupPollInterval);
     if (generator_.get_saved_join_count() > saved_count) progress_time = platform_.read_clock();
     saved_count = generator_.get_saved_join_count();
-    if (platform_.read_clock() > progress_time + kSetupTimeout) {
+    // The other machines do not wait. choose_origin makes the run invalid.
+    if (options_.machines.is_distributed() && get_lead_time() < from_seconds(scenario_.warmup_s)) {
+      while (requested_count < participants.size())
+        driver_.request_join(participants[requested_count++]);
+      return;
+    }
+    if (!options_.machines.is_distributed() &&
+        platform_.read_clock() > progress_time + kSetupTimeout) {
       throw std::runtime_error(
           fmt::format("only {} of {} initial joins were saved", saved_count, participants.size()));
     }
@@ -275,12 +284,11 @@ void ScenarioRun::establish_calls() {
 
 void ScenarioRun::choose_origin() {
   const Duration warmup = from_seconds(scenario_.warmup_s);
-  Duration lead_time = warmup;
-  if (options_.machines.is_distributed())
-    lead_time = options_.start_time - platform_.read_wall_clock();
+  const Duration lead_time = options_.machines.is_distributed() ? get_lead_time() : warmup;
   if (lead_time < warmup) {
-    throw std::runtime_error(fmt::format("the setup ended {:.1f} s too late for --start-time",
-                                         to_seconds(warmup - lead_time)));
+    events_.record_event(
+        history::RunError{fmt::format("the setup of {} ended {:.1f} s too late for --start-time",
+                                      get_machine_name(), to_seconds(warmup - lead_time))});
   }
   origin_ = platform_.read_clock() + lead_time;
   events_.set_origin(origin_);

@@ -1,5 +1,8 @@
 #include "lab/runner/usage_sampler.h"
 
+#include <ifaddrs.h>
+#include <netinet/in.h>
+
 #include <fstream>
 #include <sstream>
 
@@ -24,8 +27,24 @@ std::string get_machine_role(const ClusterLayout& layout) {
   return index >= layout.monitor_machine ? "directory" : "relays and gateways";
 }
 
+// A tunnel's packets also pass the interfaces below it, so only this one is counted.
+std::string find_own_interface(const Machines& machines) {
+  ifaddrs* list = nullptr;
+  if (!machines.is_distributed() || getifaddrs(&list) != 0) return "";
+  std::string name;
+  for (const ifaddrs* entry = list; entry != nullptr; entry = entry->ifa_next) {
+    const auto* address = reinterpret_cast<const sockaddr_in*>(entry->ifa_addr);
+    if (address != nullptr && address->sin_family == AF_INET &&
+        ntohl(address->sin_addr.s_addr) == machines.hosts[machines.own_index]) {
+      name = entry->ifa_name;
+    }
+  }
+  freeifaddrs(list);
+  return name;
+}
+
 // The formats are those of proc_stat(5) and proc_pid_net(5).
-MachineLoad read_machine_totals() {
+MachineLoad read_machine_totals(const std::string& interface) {
   std::string name;
   std::array<int64_t, 8> ticks{};
   std::ifstream statistics("/proc/stat");
@@ -43,7 +62,7 @@ MachineLoad read_machine_totals() {
     std::array<int64_t, 10> counts{};
     std::getline(fields >> std::ws, name, ':');
     for (int64_t& count : counts) fields >> count;
-    if (!fields || name == "lo") continue;
+    if (!fields || name != interface) continue;
     totals.sent_bytes += counts[8];
     totals.packet_count += counts[1] + counts[9];
   }
@@ -72,9 +91,10 @@ UsageSampler::UsageSampler(const ClusterLayout& layout, const Cluster& cluster,
                            EventRecorder& events)
     : machine_(layout.machines.own_index),
       machine_role_(get_machine_role(layout)),
+      interface_(find_own_interface(layout.machines)),
       events_(events),
       sample_time_(io::read_clock()),
-      machine_totals_(read_machine_totals()),
+      machine_totals_(read_machine_totals(interface_)),
       processes_{{"lab", nullptr, read_process_totals(getpid())}} {
   for (EndpointIndex index = 0; index < layout.nodes.size(); ++index) {
     if (const Node* node = cluster.find_process(index))
@@ -89,7 +109,7 @@ void UsageSampler::take_due_sample() {
   const int64_t time_ns = to_event_time(now);
   const int64_t from_ns = to_event_time(std::exchange(sample_time_, now));
 
-  const MachineLoad previous = std::exchange(machine_totals_, read_machine_totals());
+  const MachineLoad previous = std::exchange(machine_totals_, read_machine_totals(interface_));
   MachineLoad machine{time_ns, from_ns, machine_, machine_role_, ::sysconf(_SC_NPROCESSORS_ONLN)};
   for (const auto counter :
        {&MachineLoad::user_ns, &MachineLoad::kernel_ns, &MachineLoad::interrupt_ns,

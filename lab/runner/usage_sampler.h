@@ -25,6 +25,7 @@ class UsageSampler {
 
   size_t machine_;
   std::string machine_role_;
+  std::string interface_;
   EventRecorder& events_;
   // The totals are as of sample_time_.
   TimePoint sample_time_;

@@ -207,9 +207,10 @@ def place_gateways(scenario: JsonObject, gateway_count: int) -> int:
     """
     failing_site, *other_sites = scenario["sites"]
     neighbors = [site for site in other_sites if site["region"] == failing_site["region"]]
-    weights = [site["participant_weight"]
-               + (failing_site["participant_weight"] / len(neighbors) if site in neighbors else 0)
-               for site in scenario["sites"]]
+    weights: list[float] = [
+        site["participant_weight"]
+        + (failing_site["participant_weight"] / len(neighbors) if site in neighbors else 0)
+        for site in scenario["sites"]]
     counts = [2] * len(weights)
     while sum(counts) < gateway_count:
         counts[max(range(len(counts)), key=lambda index: weights[index] / counts[index])] += 1
@@ -237,7 +238,7 @@ def create_webrtc(arguments: argparse.Namespace) -> JsonObject:
     environment = scenario["environment"]
     environment.update(threads_per_gateway=arguments.gateway_threads, connections_per_gateway=8000)
     if arguments.participant_machines:
-        directory_machine_count = math.ceil(10 * share)
+        directory_machine_count = math.ceil(20 * share)
         environment.update(
             machine_count=gateway_count + directory_machine_count + arguments.participant_machines,
             cores_per_machine=arguments.cores, relay_machine_count=gateway_count,
