@@ -318,6 +318,16 @@ struct ProcessLoad {
   int64_t resident_bytes = 0;
 };
 
+// What a machine's emulated links of one kind, such as "gateway to relay", were offered.
+struct LinkLoad {
+  int64_t time_ns = 0;
+  int64_t from_ns = 0;
+  size_t machine = 0;
+  std::string role;
+  int64_t packet_count = 0;
+  int64_t byte_count = 0;
+};
+
 // How well one part of the lab kept up over the run.
 struct Validity {
   std::string component;
@@ -337,6 +347,6 @@ using Event =
                  HistoryRead, DirectoryLoad, Validity, RunError, KeyframeRequest, Mute, SharedLink,
                  ClientLoad, BottleneckSample, ObservedLoss, Stall, DiscardSample, CapacityVerdict,
                  GatewayUse, Starvation, DiscardVerdict, GatewayConnection, NodeStart, MachineLoad,
-                 ProcessLoad>;
+                 ProcessLoad, LinkLoad>;
 
 }  // namespace listcast::lab::history

@@ -87,9 +87,8 @@ ProcessLoad read_process_totals(pid_t pid) {
 
 }  // namespace
 
-UsageSampler::UsageSampler(const ClusterLayout& layout, const Cluster& cluster,
-                           EventRecorder& events)
-    : machine_(layout.machines.own_index),
+UsageSampler::UsageSampler(const ClusterLayout& layout, const Cluster& cluster, const NodeProxy& proxy, EventRecorder& events)
+    : layout_(layout), proxy_(proxy), machine_(layout.machines.own_index),
       machine_role_(get_machine_role(layout)),
       interface_(find_own_interface(layout.machines)),
       events_(events),
@@ -108,7 +107,12 @@ void UsageSampler::take_due_sample() {
   if (now < sample_time_ + 1s) return;
   const int64_t time_ns = to_event_time(now);
   const int64_t from_ns = to_event_time(std::exchange(sample_time_, now));
+  record_machine_load(from_ns, time_ns);
+  record_process_loads(from_ns, time_ns);
+  record_link_loads(from_ns, time_ns);
+}
 
+void UsageSampler::record_machine_load(int64_t from_ns, int64_t time_ns) {
   const MachineLoad previous = std::exchange(machine_totals_, read_machine_totals(interface_));
   MachineLoad machine{time_ns, from_ns, machine_, machine_role_, ::sysconf(_SC_NPROCESSORS_ONLN)};
   for (const auto counter :
@@ -118,7 +122,9 @@ void UsageSampler::take_due_sample() {
     machine.*counter = machine_totals_.*counter - previous.*counter;
   }
   events_.record_event(std::move(machine));
+}
 
+void UsageSampler::record_process_loads(int64_t from_ns, int64_t time_ns) {
   std::map<std::string, ProcessLoad> roles;
   for (Process& process : processes_) {
     const std::optional<pid_t> pid = process.node ? process.node->find_pid() : getpid();
@@ -135,6 +141,30 @@ void UsageSampler::take_due_sample() {
     load.resident_bytes += process.totals.resident_bytes;
   }
   for (auto& [role, load] : roles) events_.record_event(std::move(load));
+}
+
+void UsageSampler::record_link_loads(int64_t from_ns, int64_t time_ns) {
+  const RoleLinks previous = std::exchange(link_totals_, {});
+  for (EndpointIndex destination = 0; destination < layout_.nodes.size(); ++destination) {
+    for (EndpointIndex source = 0; source < layout_.nodes.size(); ++source) {
+      const LinkCounters& counters = proxy_.get_counters(source, destination);
+      LinkTotals& totals = link_totals_[static_cast<size_t>(layout_.nodes[source].role)]
+                                       [static_cast<size_t>(layout_.nodes[destination].role)];
+      totals.packet_count += counters.packet_count.get_value();
+      totals.byte_count += counters.byte_count.get_value();
+    }
+  }
+  for (size_t source = 0; source < previous.size(); ++source) {
+    for (size_t destination = 0; destination < previous.size(); ++destination) {
+      const LinkTotals& totals = link_totals_[source][destination];
+      const LinkTotals& last = previous[source][destination];
+      if (totals.packet_count == 0) continue;
+      events_.record_event(history::LinkLoad{
+          time_ns, from_ns, machine_,
+          get_name(NodeRole(source)) + " to " + get_name(NodeRole(destination)),
+          totals.packet_count - last.packet_count, totals.byte_count - last.byte_count});
+    }
+  }
 }
 
 }  // namespace listcast::lab

@@ -76,7 +76,9 @@ void TrafficSampler::record_directory_load(TimePoint now) {
     for (EndpointIndex gateway = layout_.relay_count; gateway < layout_.server_count; ++gateway)
       total += proxy_.get_counters(gateway, node).packet_count.get_value();
   }
-  if (const uint32_t count = total - std::exchange(directory_request_count_, total))
+  const uint32_t count = total - std::exchange(directory_request_count_, total);
+  // The first sample has the whole setup.
+  if (count > 0 && sample_count_ > 0)
     events_.record_event(history::DirectoryLoad{to_event_time(now), count});
 }
 

@@ -160,6 +160,19 @@ std::string format_machine_use(const history::History& history,
   return text;
 }
 
+std::string format_link_use(const history::History& history, const std::vector<Period>& periods) {
+  using history::LinkLoad;
+  std::string text = "| Phase | Links | Datagrams/s | Mbit/s |\n|---|---|---|---|\n";
+  for (const Period& period : periods) {
+    for (const auto& [role, machines] : collect_rates<LinkLoad>(history, period.time)) {
+      text += fmt::format("| {} | {} | {:.0f} | {:.1f} |\n", period.name, role,
+                          check::kSecond * add_rates(machines, &LinkLoad::packet_count),
+                          8e-6 * check::kSecond * add_rates(machines, &LinkLoad::byte_count));
+    }
+  }
+  return text;
+}
+
 std::string describe_machine(const history::History& history, size_t machine,
                              const Interval& time) {
   Rates<MachineLoad> rates;

@@ -17,6 +17,7 @@ struct Period {
 // These return Markdown tables, by period and role.
 std::string format_process_use(const history::History& history, const std::vector<Period>& periods);
 std::string format_machine_use(const history::History& history, const std::vector<Period>& periods);
+std::string format_link_use(const history::History& history, const std::vector<Period>& periods);
 
 // Such as "machine 7 (62% busy, 3% steal)".
 std::string describe_machine(const history::History& history, size_t machine,
