@@ -50,7 +50,8 @@ constexpr std::string_view kEventNames[] = {"node",
                                             "gateway_connection",
                                             "node_start",
                                             "machine_load",
-                                            "process_load", "link_load"};
+                                            "process_load",
+                                            "link_load"};
 static_assert(std::size(kEventNames) == std::variant_size_v<Event>);
 
 size_t find_name(const nlohmann::json& value, std::span<const std::string_view> names) {
@@ -114,7 +115,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DiscardSample, time_ns, from_ns, relay, disca
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Starvation, time_ns, from_ns, relay, wait_ns)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DiscardVerdict, time_ns, relay)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GatewayConnection, time_ns, participant, gateway)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinkLoad, time_ns, from_ns, machine, role, packet_count, byte_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinkLoad, time_ns, from_ns, machine, role, packet_count,
+                                   byte_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStart, time_ns, from_ns, node, machine)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineLoad, time_ns, from_ns, machine, role, cpu_count, user_ns,
                                    kernel_ns, interrupt_ns, disk_wait_ns, steal_ns, sent_bytes,

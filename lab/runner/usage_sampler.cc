@@ -87,8 +87,11 @@ ProcessLoad read_process_totals(pid_t pid) {
 
 }  // namespace
 
-UsageSampler::UsageSampler(const ClusterLayout& layout, const Cluster& cluster, const NodeProxy& proxy, EventRecorder& events)
-    : layout_(layout), proxy_(proxy), machine_(layout.machines.own_index),
+UsageSampler::UsageSampler(const ClusterLayout& layout, const Cluster& cluster,
+                           const NodeProxy& proxy, EventRecorder& events)
+    : layout_(layout),
+      proxy_(proxy),
+      machine_(layout.machines.own_index),
       machine_role_(get_machine_role(layout)),
       interface_(find_own_interface(layout.machines)),
       events_(events),

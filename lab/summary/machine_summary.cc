@@ -103,7 +103,8 @@ MachineSummary summarize_history(const Scenario& scenario, size_t machine, const
   }
   if (!scenario.phases.empty())
     summary.times = timing::measure_task_times(scenario, history, thread_count);
-  copy_events<history::NodeStart, history::MachineLoad, history::ProcessLoad, history::LinkLoad>(history, events);
+  copy_events<history::NodeStart, history::MachineLoad, history::ProcessLoad, history::LinkLoad>(
+      history, events);
   if (machine == 0) copy_events<history::Node, history::AppliedFault>(history, events);
   copy_events<history::Validity, history::RunError, history::Stall, history::BottleneckSample,
               history::DiscardSample, history::Starvation, history::DiscardVerdict>(history,

@@ -146,7 +146,8 @@ std::string format_timing_report(const Scenario& scenario,
   const std::vector<Period> periods = list_periods(scenario, rows);
   return fmt::format("{}\n{}\n{}\n{}\n{}\n", format_tasks(scenario, rows),
                      format_process_use(history, periods), format_machine_use(history, periods),
-                     format_link_use(history, periods), format_last_machines(scenario, rows, history));
+                     format_link_use(history, periods),
+                     format_last_machines(scenario, rows, history));
 }
 
 }  // namespace listcast::lab::timing
