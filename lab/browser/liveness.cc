@@ -10,9 +10,12 @@ constexpr Duration kSilenceTimeout = 375ms;
 constexpr Duration kRunningGatewayTimeout = 750ms;
 constexpr Duration kInterruptionTimeout = 1s;
 constexpr Duration kHandshakeTimeout = 2s;
-constexpr size_t kMaxUnheardTickCount = 6;
+constexpr size_t kMaxUnheardTickCount = 5;
+constexpr size_t kDoubtTickCount = 2;
+constexpr Duration kStallTimeout = 175ms;
+constexpr Duration kMinAnswerAge = 175ms;
 constexpr int kMinAnswerCount = 2;
-constexpr Duration kMinHealthMoveInterval = 10s;
+constexpr Duration kMinSlowMoveInterval = 10s;
 constexpr Duration kHealthRequestInterval = 500ms;
 constexpr Duration kIsolationReportTimeout = 6s;
 constexpr Duration kMinMoveDelay = 1s;
@@ -32,8 +35,19 @@ void Liveness::add_health_report(TimePoint now, const std::string& new_health) {
 }
 
 void Liveness::add_heartbeat(TimePoint now, Duration silence) {
-  is_uplink_silent =
-      send_times_.size() == kMaxUnheardTickCount && send_times_.front() > now - silence;
+  heard_time_ = now - silence;
+  const size_t tick_count = count_unheard_ticks();
+  is_uplink_silent = tick_count == kMaxUnheardTickCount;
+  uplink_doubt_time = tick_count >= kDoubtTickCount ? std::min(uplink_doubt_time, now) : kNever;
+}
+
+size_t Liveness::count_unheard_ticks() const {
+  return send_times_.end() - std::ranges::upper_bound(send_times_, heard_time_);
+}
+
+bool Liveness::is_unheard(TimePoint now) const {
+  return uplink_doubt_time != kNever && now - message_time >= kStallTimeout &&
+         count_unheard_ticks() == kMaxUnheardTickCount;
 }
 
 bool Liveness::has_media(TimePoint now) const {
@@ -73,14 +87,19 @@ FailoverAction FailoverPolicy::select_action(TimePoint now, const Liveness& acti
 HealthAction HealthComparison::select_action(TimePoint now, const Liveness& active,
                                              const Liveness& standby) {
   using enum HealthAction;
-  if (active.health != "bad" || now < move_time_ + kMinHealthMoveInterval) return kNone;
-  const bool is_answered =
-      request_time_ >= active.health_start_time && standby.health_report_time >= request_time_;
-  if (is_answered && standby.health == "good" && standby.has_media(now)) {
-    move_time_ = now;
+  const bool is_slow = active.health == "slow" && now >= move_time_ + kMinSlowMoveInterval;
+  const bool is_unhealthy = is_slow || active.health == "no_relay";
+  const TimePoint start_time = is_unhealthy ? active.health_start_time : active.uplink_doubt_time;
+  if (start_time == kNever) return kNone;
+  const bool is_asked = request_time_ >= start_time;
+  if (is_asked && standby.health_report_time >= request_time_ && standby.health == "good" &&
+      standby.has_media(now) &&
+      (is_unhealthy ||
+       (active.is_unheard(now) && now - standby.health_report_time >= kMinAnswerAge))) {
+    if (is_slow) move_time_ = now;
     return kMove;
   }
-  if (now < request_time_ + kHealthRequestInterval) return kNone;
+  if (is_asked && now < request_time_ + kHealthRequestInterval) return kNone;
   request_time_ = now;
   return kAskStandby;
 }

@@ -22,6 +22,9 @@ class Liveness {
   // Whether media flows in both directions, as far as a user could notice.
   bool has_media(TimePoint now) const;
   bool is_suspect(TimePoint now) const;
+  // Whether TCP does not reach the gateway either: its heartbeats have reported missing datagrams,
+  // and have then stalled for lack of acknowledgements.
+  bool is_unheard(TimePoint now) const;
 
   TimePoint start_time;
   TimePoint media_time;
@@ -29,13 +32,19 @@ class Liveness {
   // Whether the DTLS handshake has completed.
   bool is_established = false;
   bool is_uplink_silent = false;
+  // Since when the heartbeats say that the gateway misses the datagrams of several ticks.
+  TimePoint uplink_doubt_time = kNever;
   // What the gateway has last said of itself, and since when.
   std::string health;
   TimePoint health_start_time;
   TimePoint health_report_time = TimePoint::min();
 
  private:
+  size_t count_unheard_ticks() const;
+
   std::deque<TimePoint> send_times_;
+  // When the gateway last received a datagram, by its latest heartbeat.
+  TimePoint heard_time_;
 };
 
 enum class FailoverAction : uint8_t { kNone, kReplaceStandby, kUseStandby };
@@ -55,14 +64,16 @@ class FailoverPolicy {
 
 enum class HealthAction : uint8_t { kNone, kAskStandby, kMove };
 
-// Leaves a gateway that reports bad health for a standby that reports good health afterwards.
+// Leaves a gateway that is slow, has no relay or does not hear the page, for a standby that answers
+// a later request and is healthy.
 class HealthComparison {
  public:
-  // Called after each heartbeat.
+  // Called after each heartbeat and in each tick. kAskStandby sends a heartbeat to both gateways.
   HealthAction select_action(TimePoint now, const Liveness& active, const Liveness& standby);
 
  private:
   TimePoint request_time_ = TimePoint::min();
+  // Of the latest move from a slow gateway.
   TimePoint move_time_ = TimePoint::min();
 };
 

@@ -246,6 +246,7 @@ void Session::handle_tick() {
   if (active_) active_->handle_tick();
   if (standby_) standby_->handle_tick();
   check_timeouts();
+  compare_health();
   apply_policy();
   open_connections();
   check_health();
@@ -306,7 +307,10 @@ void Session::compare_health() {
   if (!active_ || !standby_ || standby_->url == active_->url) return;
   const HealthAction action =
       health_comparison_.select_action(tick_time_, active_->liveness, standby_->liveness);
-  if (action == HealthAction::kAskStandby) standby_->send_message({{"type", "heartbeat"}});
+  if (action == HealthAction::kAskStandby) {
+    active_->send_message({{"type", "heartbeat"}});
+    standby_->send_message({{"type", "heartbeat"}});
+  }
   if (action == HealthAction::kMove) fail_connection(active_, "media_unreachable");
 }
 

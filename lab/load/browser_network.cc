@@ -8,6 +8,9 @@ using enum WebSocketEvent::Kind;
 
 // How often an event on a cut path is tried again.
 constexpr Duration kRetransmissionInterval = 50ms;
+// Without acknowledgements, TCP sends new data only until its first timeout. Linux needs 200 ms and
+// two round trips or more.
+constexpr Duration kMinTcpTimeout = 210ms;
 // How much later than another machine this one may apply a fault, apart from their clocks' offset.
 constexpr Duration kMaxFaultSkew = 20ms;
 
@@ -128,9 +131,14 @@ std::optional<WebSocketEvent> BrowserNetwork::take_due_event(Connection& connect
                                                              Direction direction) {
   std::deque<DelayedEvent>& events = connection.delayed_events[static_cast<size_t>(direction)];
   if (events.empty() || context_.now < events.front().due_time) return {};
+  const bool is_acknowledged =
+      find_delay(connection, direction == Direction::kUp ? Direction::kDown : Direction::kUp)
+          .has_value();
+  TimePoint& stall_time = connection.stall_times[static_cast<size_t>(direction)];
+  stall_time = is_acknowledged ? kNever : std::min(stall_time, context_.now + kMinTcpTimeout);
   // A handshake needs both directions.
-  if (!find_delay(connection, direction) ||
-      (!connection.socket && !find_delay(connection, Direction::kDown))) {
+  if (!find_delay(connection, direction) || context_.now >= stall_time ||
+      (!connection.socket && !is_acknowledged)) {
     events.front().due_time = context_.now + kRetransmissionInterval;
     return {};
   }

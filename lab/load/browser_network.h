@@ -43,6 +43,8 @@ class BrowserNetwork final : public browser::Network {
     std::array<std::deque<DelayedEvent>, 2> delayed_events;
     // What the page has not read yet.
     std::deque<browser::WebSocketEvent> arrived_events;
+    // By direction: when it stops for lack of acknowledgements.
+    std::array<TimePoint, 2> stall_times{kNever, kNever};
     bool is_silent = false;
   };
 

@@ -9,6 +9,13 @@ namespace {
 // While the call has a track that is not muted, rates and silences are checked this often.
 constexpr Duration kActiveUpdateInterval = 500ms;
 
+// The filter belongs to the receiver, so its source join needs no directory.
+void update_permission(Peer& peer, const membership::Member& sender) {
+  peer.is_permitted = peer.remote_state.overrides_filter()
+                          ? membership::can_subscribe(peer.member, sender)
+                          : membership::is_subscribed(peer.member, sender);
+}
+
 }  // namespace
 
 MediaSession::MediaSession(const Dependencies& dependencies,
@@ -86,7 +93,7 @@ void MediaSession::apply_roster(TimePoint now) {
     merge_locators(other.locators, locators);
     peer->member = other;
     peer->member.locators = locators;
-    peer->is_permitted = membership::is_subscribed(other, *member);
+    update_permission(*peer, *member);
     if (peer->restrictions.set_member(other)) {
       control_.apply_restrictions(*peer);
       // The sender may have learned of an unmute first, and sent its keyframe already.
@@ -128,9 +135,13 @@ void MediaSession::apply_settings(TimePoint now) {
   // The local filter counts from the request on, whatever the roster says.
   member_->filter = dependencies_.settings.source_filter;
   get_data_exchange().set_member(*member_);
+  const membership::Member* saved = dependencies_.directory.get_roster().find_member(member_->id);
   for (Peer& peer : peers_.list_peers()) {
     const bool was_accepted =
         std::exchange(peer.is_accepted, membership::is_subscribed(*member_, peer.member));
+    peer.overrides_filter |=
+        saved != nullptr && !saved->filter.accepts_sender(peer.member.identity);
+    peer.overrides_filter &= peer.is_accepted;
     if (peer.is_accepted && !was_accepted) receiver_.resume_delivery(now, peer);
   }
   sender_.update_tracks(now);
@@ -408,6 +419,7 @@ void MediaSession::update_state(TimePoint now) {
         {has_unmuted_track && attachments_.has_relay() && peer.local_member == nullptr,
          peer.remote_state.has_no_relay(), peer.find_direct_session() != nullptr},
         peer.channel);
+    update_permission(peer, *member_);
     // A later member may still be attaching. What it was sent meanwhile would be lost.
     peer.is_subscribed =
         peer.is_permitted && (peer.member.id < member_->id || !peer.remote_state.relays().empty());

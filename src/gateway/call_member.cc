@@ -137,6 +137,7 @@ void CallMember::handle_timeout(TimePoint now) {
   if (!can_report()) return;
   send_if_changed(SpeakersEvent{speaker_detector_.list_speakers(now)});
   if (now >= record_time_) report_record();
+  if (reachability_.take_stale_roster_report(now)) handler_.send_event(PartitionedEvent{});
   if (now >= quality_report_time_) {
     report_quality();
   } else if (reachability_.get_status() != reported_reachability_) {

@@ -10,11 +10,11 @@
 namespace listcast::gateway {
 namespace {
 
-constexpr uint32_t kMaxRoundCount = 3;
+// The first three rounds outlast the longest round trip between sites.
+constexpr uint32_t kMaxRoundCount = 4;
 // A read takes a handshake and a request.
-constexpr uint32_t kReadRoundCount = 3;
-// Above the longest round trip between sites.
-constexpr Duration kRoundInterval = 400ms;
+constexpr uint32_t kReadRoundCount = 8;
+constexpr Duration kRoundInterval = 200ms;
 constexpr size_t kRelayCountPerSite = 2;
 // For a roster that no longer lists the member. It is exact in JavaScript.
 constexpr uint64_t kMaxRosterVersion = (uint64_t{1} << 53) - 1;

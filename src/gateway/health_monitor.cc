@@ -11,7 +11,7 @@ namespace {
 
 // The latest ping is always unanswered at first. After two, other relays are tried.
 constexpr uint32_t kSearchTickCount = 2;
-constexpr uint32_t kBadTickCount = 4;
+constexpr uint32_t kNoRelayTickCount = 4;
 // In a longer outage, a search is repeated every second.
 constexpr uint32_t kSlowSearchTickCount = 10;
 // Above a jitter buffer's usual depth.
@@ -66,9 +66,8 @@ void HealthMonitor::send_pings(const GatewayConfig& config) {
 
 Health HealthMonitor::get_health() const {
   const bool is_slow = tick_time_ <= slow_end_time_ + kRecoveryDuration;
-  if (unanswered_tick_count_ > kBadTickCount ||
-      (is_slow && slow_end_time_ - slow_start_time_ >= kMinSlowDuration))
-    return Health::kBad;
+  if (is_slow && slow_end_time_ - slow_start_time_ >= kMinSlowDuration) return Health::kSlow;
+  if (unanswered_tick_count_ > kNoRelayTickCount) return Health::kNoRelay;
   return is_slow || !relay_ || unanswered_tick_count_ > 1 ? Health::kDoubtful : Health::kGood;
 }
 

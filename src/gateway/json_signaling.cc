@@ -256,7 +256,7 @@ std::string format_content(const auto& event) {
 
 // Nine in ten events are these.
 std::string format_content(const HeartbeatEvent& event) {
-  constexpr std::array kHealthNames{"good", "doubtful", "bad"};
+  constexpr std::array kHealthNames{"good", "doubtful", "slow", "no_relay"};
   return fmt::format(R"({{"health":"{}","silence_ms":{},"type":"heartbeat"}})",
                      kHealthNames[to_integer(event.health)], event.silence / 1ms);
 }

@@ -12,6 +12,10 @@ constexpr Duration kAnswerTimeout = 3s;
 constexpr Duration kRelayTimeout = 2s;
 constexpr Duration kReadTimeout = 2s;
 constexpr Duration kReadInterval = 10s;
+// A leave takes two round trips to the directory.
+constexpr Duration kLeaveTimeout = 500ms;
+// Each report costs four WebSockets, and an outage of the directory causes them in every call.
+constexpr int kStaleReportBackoffFactor = 4;
 
 }  // namespace
 
@@ -36,6 +40,7 @@ void ReachabilityMonitor::update_status(TimePoint now) {
   const bool is_alone = std::ranges::all_of(peers_, has_left);
   const bool has_lost_relays = now - kRelayTimeout >= relay_loss_time_;
   is_partitioned_ = false;
+  const TimePoint stale_roster_time = std::exchange(stale_roster_time_, kNever);
   if (has_peer(Status::kReachable) || (is_alone && has_relay)) {
     status_ = Status::kReachable;
     reaches_all_peers_ = !is_alone && std::ranges::all_of(peers_, [&](const auto& entry) {
@@ -48,6 +53,8 @@ void ReachabilityMonitor::update_status(TimePoint now) {
       is_partitioned_ = check_directory(now) == Status::kUnreachable;
     } else {
       directory_status_ = Status::kUnknown;
+      if (std::ranges::any_of(peers_, has_left))
+        stale_roster_time_ = std::min(stale_roster_time, now);
     }
   } else if (has_peer(Status::kUnknown)) {
     return;
@@ -56,6 +63,12 @@ void ReachabilityMonitor::update_status(TimePoint now) {
   } else if (has_relay && check_directory(now) != Status::kUnknown) {
     status_ = directory_status_;
   }
+}
+
+bool ReachabilityMonitor::take_stale_roster_report(TimePoint now) {
+  if (now - kLeaveTimeout < stale_roster_time_ || now < stale_report_time_) return false;
+  stale_report_time_ = now + kStaleReportBackoffFactor * (now - stale_roster_time_);
+  return true;
 }
 
 void ReachabilityMonitor::update_peer(TimePoint now, uint32_t member_id,

@@ -30,6 +30,9 @@ class ReachabilityMonitor {
   // While it is partitioned: whether the call has other members, and reaches each in both
   // directions.
   bool reaches_all_peers() const { return reaches_all_peers_; }
+  // Returns true, at growing intervals, while the roster lists a member that has left although the
+  // call is complete. The leave may have been saved in a directory that only this gateway lacks.
+  bool take_stale_roster_report(TimePoint now);
   Status get_member_status(uint32_t member_id) const;
   // Whether the member is heard and, while this gateway is partitioned, also answers it.
   bool is_answered_by(uint32_t member_id) const;
@@ -57,6 +60,9 @@ class ReachabilityMonitor {
   bool reaches_all_peers_ = false;
   std::map<uint32_t, Peer> peers_;  // By member id
   TimePoint relay_loss_time_ = kNever;
+  // Since when the roster of a complete call lists a member that has left.
+  TimePoint stale_roster_time_ = kNever;
+  TimePoint stale_report_time_;
   Status directory_status_ = Status::kUnknown;
   std::optional<RequestId> read_request_;
   // The deadline of `read_request_`, or else the time of the next one.

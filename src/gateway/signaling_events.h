@@ -69,8 +69,8 @@ struct ResumptionEvent {
   std::optional<TurnAccess> turn;
 };
 
-// A browser leaves a gateway that is kBad for one that is kGood.
-enum class Health : uint8_t { kGood, kDoubtful, kBad };
+// A browser leaves a gateway that is kSlow or has kNoRelay for one that is kGood.
+enum class Health : uint8_t { kGood, kDoubtful, kSlow, kNoRelay };
 
 // Every 100 ms, and to a standby for each HeartbeatRequest.
 struct HeartbeatEvent {

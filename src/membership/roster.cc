@@ -21,9 +21,13 @@ bool SourceFilter::is_valid() const {
          std::ranges::all_of(identities, auth::is_valid_name);
 }
 
-bool is_subscribed(const Member& receiver, const Member& sender) {
+bool can_subscribe(const Member& receiver, const Member& sender) {
   return receiver.id != sender.id && sender.grants.can_publish && !sender.grants.is_hidden &&
-         receiver.grants.can_subscribe && receiver.filter.accepts_sender(sender.identity);
+         receiver.grants.can_subscribe;
+}
+
+bool is_subscribed(const Member& receiver, const Member& sender) {
+  return can_subscribe(receiver, sender) && receiver.filter.accepts_sender(sender.identity);
 }
 
 const char* to_string(RemovalReason reason) {

@@ -80,6 +80,8 @@ struct Member {
 
 // Whether the grants of both and the receiver's filter let media flow from `sender` to `receiver`.
 bool is_subscribed(const Member& receiver, const Member& sender);
+// The same without the receiver's filter.
+bool can_subscribe(const Member& receiver, const Member& sender);
 
 enum class RemovalReason : uint8_t {
   kLeft,

@@ -106,6 +106,8 @@ void Downlink::update_rate(TimePoint now, Duration feedback_delay) {
   if (const auto probe = controller_.poll_probe_request()) {
     probe_bits_per_second_ = probe->bits_per_second;
     probe_end_time_ = now + probe->duration;
+    // Audio is not paced. If it exceeds the rate, its debt would hold back the probe.
+    pacer_.reset();
   }
   update_pacing_rate(now);
 }

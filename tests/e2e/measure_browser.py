@@ -19,7 +19,7 @@ from test_browser import (
     DELAY_AUDIO_SCRIPT, PUBLISH_CAMERA_SCRIPT, block_media_udp, select_layer, start_ffmpeg_member
 )
 from test_browser_failover import BROWSERS, drop_packets, drop_udp, start_pair
-from test_browser_failover import call  # noqa: F401
+from test_browser_failover import call, cut_uplink_to_gateway  # noqa: F401
 
 RECORD_PLAYOUT_SCRIPT = """
     const times = (globalThis.playoutTimes = { video: [], audio: [] });
@@ -195,7 +195,9 @@ def test_failure_gap(meeting: Meeting, page: MeetingPage, node: str, signal_numb
 
 
 @pytest.mark.parametrize("browser", BROWSERS)
-@pytest.mark.parametrize("fault", ["address", "udp", "udp-uplink", "udp-downlink", "gateway"])
+@pytest.mark.parametrize(
+    "fault", ["address", "udp", "udp-uplink", "udp-downlink", "gateway", "gateway-uplink"]
+)
 def test_home_link_gap(call: HomeCall, browser: str, fault: str):  # noqa: F811
     pages = ann, _ = start_pair(call, browser)
     for page in pages:
@@ -211,6 +213,8 @@ def test_home_link_gap(call: HomeCall, browser: str, fault: str):  # noqa: F811
         drop_udp(ann, "output")
     if fault in ("udp", "udp-downlink"):
         drop_udp(ann, "input")
+    if fault == "gateway-uplink":
+        cut_uplink_to_gateway(ann)
     if fault == "gateway":
         call.cluster.processes[GATEWAY].send_signal(signal.SIGSTOP)
     time.sleep(6)

@@ -3,6 +3,7 @@
 measure_browser.py has the timing.
 """
 
+import ipaddress
 import re
 import signal
 import time
@@ -13,7 +14,7 @@ import pytest
 
 from harness.local_cluster import wait_until
 from harness.network_namespace import NetworkNamespace
-from home_call import GATEWAY, HomeCall, HomePage, start_home_call
+from home_call import GATEWAY, GATEWAY_HOST, HomeCall, HomePage, start_home_call
 
 BROWSERS = ["chromium", "firefox"]
 PUBLISH_SCRIPT = """
@@ -111,6 +112,24 @@ def test_call_follows_a_new_address_and_then_udp_that_is_blocked_one_way(
         wait_for_move(ann)
         wait_for_call(ann, bob)
     assert ann.run_script("return room.localParticipant.memberId") == member_id
+
+
+def cut_uplink_to_gateway(page: HomePage) -> None:
+    """Drops TCP and UDP from `page` to its active gateway."""
+    name = page.run_script("return room.gateway")
+    host = ipaddress.ip_address(GATEWAY_HOST) + int(name.rpartition("-")[2])
+    drop_packets(page.link.namespace, "output", f"ip daddr {host}")
+
+
+def test_browser_leaves_a_gateway_that_does_not_hear_it(call: HomeCall) -> None:
+    """The gateway's TCP stalls, so its heartbeats end. The signaling timeout is 15 s."""
+    ann, bob = start_pair(call, "chromium")
+    ann.run_script("window.markedStandby = room.session.standby")
+    cut_uplink_to_gateway(ann)
+    start_time = time.monotonic()
+    ann.wait_for_script("return room.session.active === markedStandby")
+    assert time.monotonic() - start_time < 8
+    bob.wait_for_media("ann")
 
 
 @pytest.mark.parametrize("browser", BROWSERS)

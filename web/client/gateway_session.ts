@@ -227,6 +227,7 @@ export class GatewaySession {
   private async handleTick(): Promise<void> {
     await Promise.all([this.active?.sampleTraffic(), this.standby?.sampleTraffic()]);
     this.checkTimeouts();
+    this.compareHealth();
     this.applyPolicy();
     this.openConnections();
     this.reportHealth();
@@ -295,8 +296,10 @@ export class GatewaySession {
     const { nowMs } = this.ticker;
     if (!active || !standby || standby.url === active.url) return;
     const action = this.healthComparison.selectAction(nowMs, active.liveness, standby.liveness);
-    if (action === "ask_standby") standby.sendMessage({ type: "heartbeat" });
-    if (action === "move") active.reportFailure("media_unreachable", "it is slow, or has no relay");
+    if (action === "ask_standby")
+      [active, standby].forEach((connection) => connection.sendMessage({ type: "heartbeat" }));
+    if (action === "move")
+      active.reportFailure("media_unreachable", "it is slow, has no relay or receives nothing");
   }
 
   /**

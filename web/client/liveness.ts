@@ -9,7 +9,11 @@ const RUNNING_GATEWAY_TIMEOUT_MS = 750;
 const INTERRUPTION_TIMEOUT_MS = 1000;
 const HANDSHAKE_TIMEOUT_MS = 2000;
 // So many ticks with sent datagrams, none of which has reached the gateway, are no random loss.
-const MAX_UNHEARD_TICK_COUNT = 6;
+const MAX_UNHEARD_TICK_COUNT = 5;
+// So many are enough to ask the standby.
+const DOUBT_TICK_COUNT = 2;
+// Two ticks without a heartbeat.
+const STALL_TIMEOUT_MS = 175;
 // One datagram can be left over from before a stall of the home link.
 const MIN_ANSWER_COUNT = 2;
 
@@ -19,6 +23,8 @@ export class Liveness {
   isEstablished = false;
   /** Whether the gateway reports that the browser's datagrams do not reach it. */
   isUplinkSilent = false;
+  /** Since when the heartbeats say that the gateway misses the datagrams of several ticks. */
+  uplinkDoubtTimeMs?: number;
   mediaTimeMs: number;
   messageTimeMs: number;
   /** What the gateway has last said of itself, and since when. */
@@ -26,6 +32,8 @@ export class Liveness {
   healthStartTimeMs = 0;
   healthReportTimeMs = -Infinity;
   private readonly sendTimesMs: number[] = [];
+  // When the gateway last received a datagram, by its latest heartbeat.
+  private heardTimeMs = 0;
 
   constructor(readonly startTimeMs: number) {
     this.mediaTimeMs = this.messageTimeMs = startTimeMs;
@@ -44,8 +52,23 @@ export class Liveness {
 
   /** The gateway has received no datagram for `silenceMs`. */
   addHeartbeat(nowMs: number, silenceMs: number): void {
-    const unheardTimes = this.sendTimesMs.filter((timeMs) => timeMs > nowMs - silenceMs);
-    this.isUplinkSilent = unheardTimes.length === MAX_UNHEARD_TICK_COUNT;
+    this.heardTimeMs = nowMs - silenceMs;
+    const tickCount = this.countUnheardTicks();
+    this.isUplinkSilent = tickCount === MAX_UNHEARD_TICK_COUNT;
+    this.uplinkDoubtTimeMs =
+      tickCount >= DOUBT_TICK_COUNT ? (this.uplinkDoubtTimeMs ?? nowMs) : undefined;
+  }
+
+  /**
+   * Whether TCP does not reach the gateway either: its heartbeats have reported missing datagrams,
+   * and have then stalled for lack of acknowledgements.
+   */
+  isUnheard(nowMs: number): boolean {
+    return (
+      this.uplinkDoubtTimeMs !== undefined &&
+      nowMs - this.messageTimeMs >= STALL_TIMEOUT_MS &&
+      this.countUnheardTicks() === MAX_UNHEARD_TICK_COUNT
+    );
   }
 
   /** Whether media flows in both directions, as far as a user could notice. */
@@ -57,6 +80,10 @@ export class Liveness {
   isSuspect(nowMs: number): boolean {
     if (!this.isEstablished) return nowMs - this.startTimeMs >= HANDSHAKE_TIMEOUT_MS;
     return this.isUplinkSilent || nowMs - this.mediaTimeMs >= SILENCE_TIMEOUT_MS;
+  }
+
+  private countUnheardTicks(): number {
+    return this.sendTimesMs.filter((timeMs) => timeMs > this.heardTimeMs).length;
   }
 }
 

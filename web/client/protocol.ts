@@ -13,7 +13,7 @@ export interface Gateway {
 }
 
 /** `bad`: the gateway has lost its relays, or delays media. `doubtful`: it may be about to. */
-export type GatewayHealth = "good" | "doubtful" | "bad";
+export type GatewayHealth = "good" | "doubtful" | "slow" | "no_relay";
 
 export interface TrackDescription {
   track_id: number;

@@ -98,15 +98,32 @@ test("the room is in another site 1 s after its own has fallen silent", async ()
 test("the room leaves a gateway in bad health only for a healthy one", async () => {
   const service = new FakeService(2);
   await service.connectRoom();
-  service.getGateway("a0").health = "bad";
+  service.getGateway("a0").health = "slow";
   service.getGateway("a1").health = "doubtful";
   await service.clock.runFor(5000);
   deepEqual(service.room.gateway, "a0");
   service.getGateway("a0").health = service.getGateway("a1").health = "good";
   await service.clock.runFor(1000);
-  service.getGateway("a0").health = "bad";
+  service.getGateway("a0").health = "slow";
   await service.clock.runFor(500);
   deepEqual(service.room.gateway, "a1");
+});
+
+test("the room leaves a gateway without relays at once, and a slow one every 10 s", async () => {
+  for (const [health, expectedName] of [
+    ["no_relay", "a0"],
+    ["slow", "a1"],
+  ] as const) {
+    const service = new FakeService(2);
+    await service.connectRoom();
+    for (const name of ["a0", "a1"]) {
+      await service.clock.runFor(3000);
+      service.getGateway(name).health = health;
+      await service.clock.runFor(500);
+      service.getGateway(name).health = "good";
+    }
+    deepEqual(service.room.gateway, expectedName);
+  }
 });
 
 /** Moves the room from a0 to `name`, which then renews its record. */

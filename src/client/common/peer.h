@@ -59,14 +59,16 @@ struct Peer {
   const size_t slot;
   // As in the roster, except that the locators are the newest from any source.
   membership::Member member;
-  // Whether the roster lets it receive this client's media, and whether it is also known to have
-  // a path.
+  // Whether the grants and its filter let it receive this client's media, and whether it is also
+  // known to have a path.
   bool is_permitted = false;
   bool is_subscribed = false;
   // When this client's roster first listed it.
   TimePoint introduction_time;
   // Whether this client's source filter admits its media.
   bool is_accepted = false;
+  // See proto::PeerState.overrides_filter. It stays set, because the peer's roster may be older.
+  bool overrides_filter = false;
   TrackRestrictions restrictions;
   // Per track, the first sequence number that the application has not heard of.
   std::array<uint64_t, kMaxTracksPerMember> unreported_sequences{};

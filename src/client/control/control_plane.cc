@@ -140,6 +140,7 @@ void ControlPlane::publish_state(TimePoint now, proto::PeerState shared_state) {
     state.set_withheld_tracks(peer.withheld_tracks);
     state.set_declined_tracks(peer.declined_tracks);
     state.set_unneeded_tracks(peer.remote_state.needs_leave_notice() ? peer.unneeded_tracks : 0);
+    state.set_overrides_filter(peer.overrides_filter);
     *state.mutable_pauses() = peer.pauses;
     *state.mutable_observed_addresses() = peer.observed_addresses;
     state.clear_resumption_point();

@@ -106,7 +106,7 @@ class UnusedHost final : public Host {
   std::unique_ptr<JobQueue> create_job_queue() override { return {}; }
 };
 
-TEST(HealthMonitorTest, RepeatedStallsAreBadAndOneIsNot) {
+TEST(HealthMonitorTest, RepeatedStallsAreSlowAndOneIsNot) {
   UnusedHost host;
   SeededRandom random(1);
   HealthMonitor monitor(host, random);
@@ -114,7 +114,7 @@ TEST(HealthMonitorTest, RepeatedStallsAreBadAndOneIsNot) {
   const auto run_tick = [&](Duration interval, Duration read_delay = {}) {
     monitor.note_read_delay(read_delay);
     monitor.handle_tick(now += interval, {}, /*has_browsers=*/false);
-    return monitor.get_health() == Health::kBad;
+    return monitor.get_health() == Health::kSlow;
   };
   const auto run_normally = [&] {
     for (int tick = 0; tick < 6; ++tick) run_tick(100ms);

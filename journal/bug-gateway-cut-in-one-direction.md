@@ -1,0 +1,48 @@
+# P5, P2 and P8: gateways that are cut off in part
+
+**Found by** `listcast-sim --gateways`: 16 of 3,000 fresh seeds failed. Figures are simulated unless they name a browser.
+
+## A gateway that does not hear its browsers (10 of the 16)
+
+The page waited for 6 unheard ticks, and then opened a new connection, because "an old standby sends too little to show that its own uplink works". That took 1.0 to 1.2 s.
+
+**The simulator was too kind.** Its WebSocket kept delivering heartbeats in one direction. Real TCP stops at its first timeout, so a real page never saw 6 unheard ticks:
+Chromium needed 15.2 s, the signaling timeout (measured). The lab's WebSocket now stalls 210 ms after its acknowledgements end.
+
+| Option | Result |
+|---|---|
+| The gateway stops sending when it hears nothing | Not built. A short outage of the home uplink would silence the downlink too, and look like a dead gateway. |
+| The standby's gateway sends an ICE check, to prove that uplink | Not built. ICE-lite sends none, and the page needs the verdict on the *active* gateway first. |
+| Ask the standby over its WebSocket after 2 unheard ticks, and move after 5 | 0.55 s in Chromium and 0.50 s in Firefox (measured, one run each). But where a firewall blocks outgoing UDP, the move was in vain: 1.5 and 1.3 s instead of 1.1 and 0.9. |
+| **The same, only if the heartbeats have stalled** | Continuing heartbeats prove that TCP arrives, and lead to a new connection as before. |
+
+The page asks both gateways, and waits 175 ms after the standby's answer. After an outage of the home uplink, the request to the active one carries the acknowledgements that restart its heartbeats.
+
+**Left.** Behind a proxy that terminates TCP, a gateway that loses only incoming UDP is left by the slower path.
+
+## A second loss of the relays (seed 20370, 2.8 s)
+
+The limit of one move in 10 s protects against rooms that overload each gateway in turn, but also held rooms on a gateway without relays. The health `bad` is now `slow` or `no_relay`, and only the first is limited.
+
+## A source join on a gateway without the directory (2 of the 16; seed 183)
+
+Senders listed a receiver only by its *saved* filter. The filter belongs to the receiver, so its peer state now says when it admits a sender that the roster's copy excludes. Grants still come from the roster.
+This also works in a full outage, and for the SDK. The flag stays set until the next source leave: the receiver can get the new roster before the sender, and clearing it then would interrupt the flow.
+Moving the browser was rejected: it takes 2 s, and does nothing in a full outage.
+
+## A leave that only another gateway can save (seeds 34121 and 201583)
+
+If all remaining members are on a gateway without the directory, nobody brings them the roster.
+
+| Option | Assessment |
+|---|---|
+| The leaver passes the roster on | The directory tells a removed member nothing, on purpose. |
+| Health includes the directory, and all browsers leave such a gateway | Also covers kicks. But at the end of a full outage, every browser whose standby notices first would move. |
+| **`partitioned` while the roster lists a member that has announced its leave** | After 0.5 s, then at intervals that grow fivefold, since a full outage triggers it in every call with a leave. The existing search moves a room only if another gateway reaches the cluster and its own does not. |
+
+With 0.7 s and a probe of 1.2 s, seed 201583 took 2.28 s. A probe now has four rounds of 200 ms. A kick still reaches such a call only when its gateway has the directory again, as `docs/guarantees.md` allows.
+
+## Video that never returned after heavy loss (2 of the 16; seed 101740)
+
+After 40% loss, a downlink's rate was at its minimum of 150 kbit/s, below the 200 kbit/s of the call's audio. Audio is not paced, but it is charged to the pacer, whose debt grew without a bound.
+Every probe was thus requested and none sent; a trace showed 17 packets in each, all audio. A probe now starts with a new pacer.
