@@ -48,8 +48,11 @@ http::HttpResponse issue_token(const GatewayConfig& config, const http::HttpRequ
                                  .identity = read_name("identity"),
                                  .expiry = now + kTokenLifetime,
                                  .issue_time = now};
-  return http::make_json_response(
-      {{"token", auth::create_token(config.keys.token.front(), claims)}});
+  http::HttpResponse response =
+      http::make_json_response({{"token", auth::create_token(config.keys.token.front(), claims)}});
+  // For the page of a gateway that has failed. check_local_request has refused remote origins.
+  response.allows_any_origin = true;
+  return response;
 }
 
 http::HttpResponse serve_file(const http::HttpRequest& request) {

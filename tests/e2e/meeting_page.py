@@ -117,12 +117,13 @@ class MeetingPage:
 class ChromiumPage(MeetingPage):
     def __init__(
         self,
-        allows_devices: bool = True,
+        allows_devices: Optional[bool] = True,
         trusted_url: Optional[str] = None,
         extra_flags: tuple[str, ...] = (),
     ) -> None:
+        """With `allows_devices` None, the browser's stored permissions decide."""
         permission = "--use-fake-ui-for-media-stream" + ("" if allows_devices else "=deny")
-        flags = [*CHROMIUM_FLAGS, permission]
+        flags = [*CHROMIUM_FLAGS, *([] if allows_devices is None else [permission])]
         if trusted_url:
             subnet = str(urllib.parse.urlsplit(trusted_url).hostname).rpartition(".")[0]
             flags.append(f"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE {subnet}.*")

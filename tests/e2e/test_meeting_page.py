@@ -75,7 +75,7 @@ def test_devices_stay_off_after_a_reload_and_a_removal(meeting: Meeting) -> None
     ActionChains(ann.browser).send_keys("still typing" + Keys.ENTER).perform()
     assert ann.run_script("return room.state") == "disconnected"
     assert ann.run_script(LIST_OPEN_DEVICES_SCRIPT) == []
-    assert ann.read_text("option:checked") == "Off\nOff"
+    assert ann.read_text("select:not(#speaker-device) option:checked") == "Off\nOff"
 
 
 def test_second_invitation_in_the_same_tab_replaces_the_first(meeting: Meeting) -> None:
@@ -83,7 +83,7 @@ def test_second_invitation_in_the_same_tab_replaces_the_first(meeting: Meeting) 
     token = meeting.cluster.create_token("other call", "Zoë")
     page.run_script("location.hash = values[0]", f"token={token}")
     wait_until(lambda: "as Zoë" in page.browser.execute_script("return document.body.innerText"))
-    assert page.read_text("h1") == "Join other call"
+    assert page.read_text("#lobby h1") == "Join other call"
     page.click_button("#join")
     page.wait_for_text("#grid", "Zoë (you)")
     assert page.run_script("return room.name") == "other call"

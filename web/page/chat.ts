@@ -2,8 +2,8 @@
 import { ListcastError } from "../client/index.js";
 import type { ReceivedData, Room } from "../client/index.js";
 import { createElement, getElement } from "./elements.js";
-import { getDisplayName } from "./invitation.js";
-import { showCallError, showNotice } from "./notices.js";
+import { findParticipantName } from "./names.js";
+import { announceText, showCallError, showNotice } from "./notices.js";
 
 const MAX_MESSAGE_COUNT = 500;
 
@@ -25,35 +25,39 @@ function updateScrollPosition(): void {
   previousScrollTop = messages.scrollTop;
 }
 
-function addMessage(text: string, identity: string, ...details: HTMLElement[]): void {
-  const name = createElement("bdi", getDisplayName(identity));
-  messages.append(createElement("p", name, createElement("bdi", text), ...details));
+function addMessage(room: Room, text: string, identity: string, ...details: HTMLElement[]): void {
+  const name = createElement("bdi", findParticipantName(room, identity));
+  const message = createElement("p", name, createElement("bdi", text), ...details);
+  message.dataset.time = new Date().toLocaleTimeString([], { hour: "numeric", minute: "2-digit" });
+  messages.append(message);
   if (messages.children.length > MAX_MESSAGE_COUNT) messages.firstChild?.remove();
-  getElement("show-chat").classList.toggle("unread", Boolean(getElement("chat").hidden));
+  const isUnread = Boolean(getElement("chat").hidden);
+  getElement("show-chat").classList.toggle("unread", isUnread);
+  if (isUnread) announceText(`Message from ${name.textContent ?? ""}: ${text}`);
 }
 
 async function sendInput(room: Room): Promise<void> {
   const receipt = room.localParticipant.sendText(input.value);
   const status = createElement("small", "Sending…");
   followsEnd = true;
-  addMessage(input.value, room.localParticipant.identity, status);
+  addMessage(room, input.value, room.localParticipant.identity, status);
   input.value = "";
   const timer = setTimeout(() => (status.textContent = "Not yet received by everyone"), 2000);
   const { undelivered } = await receipt;
   clearTimeout(timer);
-  status.textContent =
-    undelivered.length > 0 ? `Not delivered to ${undelivered.map(getDisplayName).join(", ")}` : "";
+  const names = undelivered.map((identity) => findParticipantName(room, identity));
+  status.textContent = names.length > 0 ? `Not delivered to ${names.join(", ")}` : "";
   if (undelivered.length > 0 && room.state === "disconnected") {
     showNotice("chat", "The call ended before everyone had confirmed your last message.");
   }
 }
 
 /** Shows the chat of LiveKit's components, to which gateways translate this page's texts. */
-function addLiveKitMessage({ payload, topic, identity }: ReceivedData): void {
+function addLiveKitMessage(room: Room, { payload, topic, identity }: ReceivedData): void {
   if (topic !== "lk-chat-topic") return;
   try {
     const { message } = JSON.parse(new TextDecoder().decode(payload)) as { message: unknown };
-    if (typeof message === "string") addMessage(message, identity);
+    if (typeof message === "string") addMessage(room, message, identity);
   } catch {
     // Another application's use of the topic is no chat.
   }
@@ -65,8 +69,8 @@ export function bindChat(room: Room): void {
   new MutationObserver(updateScrollPosition).observe(messages, { childList: true, subtree: true });
   room
     .on("connected", () => showNotice("chat", ""))
-    .on("textReceived", (text: string, identity: string) => addMessage(text, identity))
-    .on("dataReceived", addLiveKitMessage)
+    .on("textReceived", (text: string, identity: string) => addMessage(room, text, identity))
+    .on("dataReceived", (message) => addLiveKitMessage(room, message))
     .on("disconnected", () => {
       messages.replaceChildren();
       followsEnd = true;

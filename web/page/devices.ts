@@ -1,31 +1,21 @@
-// The device selectors and the lobby's preview. Whether a source is on outlasts a reload. In the
+// The device selectors. The choice of a device, and whether a source is on, outlast a reload. In the
 // lobby, choosing a device instead of Off turns it on. In a call, only its button does.
 import { getElement } from "./elements.js";
-import { showDeviceError, showNotice } from "./notices.js";
+import { readSetting, saveSetting } from "./settings.js";
+import { updateSpeakers } from "./speaker.js";
 
-const DEVICE_KINDS = { camera: "video", microphone: "audio" } as const;
+export const DEVICE_KINDS = { camera: "video", microphone: "audio" } as const;
 const NO_DEVICE = "none";
 
 export type DeviceSource = keyof typeof DEVICE_KINDS;
 export const DEVICE_SOURCES = ["microphone", "camera"] as const;
 
-const preview = getElement<HTMLVideoElement>("preview");
 // What a source uses when it is turned on. Empty is the browser's default.
 const deviceIds = { camera: "", microphone: "" };
 const isEnabled = { camera: true, microphone: true };
-let previewCount = 0;
 
 function getSelector(source: DeviceSource): HTMLSelectElement {
   return getElement(`${source}-device`);
-}
-
-/** Returns nothing if the browser's settings forbid storage. */
-function findStorage(): Storage | undefined {
-  try {
-    return sessionStorage;
-  } catch {
-    return undefined;
-  }
 }
 
 function isInLobby(selector: HTMLElement): boolean {
@@ -49,7 +39,8 @@ export function isDeviceEnabled(source: DeviceSource): boolean {
 
 export function setDeviceEnabled(source: DeviceSource, value: boolean): void {
   isEnabled[source] = value;
-  findStorage()?.setItem(source, value ? "on" : "off");
+  saveSetting("tab", source, value ? "on" : "off");
+  getElement(`preview-${source}`).setAttribute("aria-pressed", String(value));
   updateSelector(source);
 }
 
@@ -68,67 +59,43 @@ export function getConstraints(source: DeviceSource): MediaTrackConstraints {
   return deviceIds[source] ? { deviceId: { exact: deviceIds[source] } } : {};
 }
 
-/** Browsers reveal the devices only while one of their kind is open. */
-export async function listDevices(source: DeviceSource): Promise<void> {
-  const devices = (await navigator.mediaDevices.enumerateDevices()).filter(
-    ({ kind, deviceId, label }) =>
-      kind === `${DEVICE_KINDS[source]}input` && label && deviceId !== "default",
-  );
-  if (devices.length === 0) return;
-  const options = devices.map(({ label, deviceId }) => new Option(label, deviceId));
-  getSelector(source).replaceChildren(
-    new Option("Default", ""),
-    ...options,
-    new Option("Off", NO_DEVICE),
-  );
-  setDeviceId(source, deviceIds[source]);
-}
-
-async function openDevice(source: DeviceSource): Promise<MediaStream | null> {
-  try {
-    showNotice(source, "");
-    if (!isEnabled[source]) return null;
-    const constraints = { [DEVICE_KINDS[source]]: getConstraints(source) };
-    const stream = await navigator.mediaDevices.getUserMedia(constraints);
-    await listDevices(source);
-    return stream;
-  } catch (error) {
-    showDeviceError(source, error);
-    return null;
+/** Browsers reveal the devices only with a lasting permission, or while one of their kind is open. */
+export async function listDevices(): Promise<void> {
+  if (!isSecureContext) return;
+  const devices = await navigator.mediaDevices.enumerateDevices();
+  const selectDevices = (expectedKind: string): MediaDeviceInfo[] =>
+    devices.filter(
+      ({ kind, deviceId, label }) => kind === expectedKind && label && deviceId !== "default",
+    );
+  updateSpeakers(selectDevices("audiooutput"));
+  for (const source of DEVICE_SOURCES) {
+    const inputs = selectDevices(`${DEVICE_KINDS[source]}input`);
+    if (inputs.length === 0) continue;
+    const options = inputs.map(({ label, deviceId }) => new Option(label, deviceId));
+    const selector = getSelector(source);
+    selector.replaceChildren(new Option("Default", ""), ...options, new Option("Off", NO_DEVICE));
+    // In a call, only the user changes the device.
+    const preferredId = isInLobby(selector) && readSetting("browser", selector.id);
+    setDeviceId(source, preferredId || deviceIds[source]);
   }
 }
 
-function stopStream(stream: MediaProvider | null): void {
-  if (stream instanceof MediaStream) stream.getTracks().forEach((track) => track.stop());
-}
-
-export function stopPreview(): void {
-  ++previewCount;
-  stopStream(preview.srcObject);
-  preview.srcObject = null;
-}
-
-export async function startPreview(): Promise<void> {
-  stopPreview();
-  const count = previewCount;
-  stopStream(await openDevice("microphone"));
-  const stream = count === previewCount ? await openDevice("camera") : null;
-  if (count === previewCount) preview.srcObject = stream;
-  else stopStream(stream);
-}
-
-/** Calls `handleChange` when the user selects a device, or Off. */
+/** Calls `handleChange` when the user selects a device or Off, or toggles a source in the lobby. */
 export function bindDevices(handleChange: (source: DeviceSource) => void): void {
   for (const source of DEVICE_SOURCES) {
     const selector = getSelector(source);
-    setDeviceEnabled(source, findStorage()?.getItem(source) !== "off");
+    setDeviceEnabled(source, readSetting("tab", source) !== "off");
     selector.onchange = () => {
       const isOff = selector.value === NO_DEVICE;
-      if (!isOff) deviceIds[source] = selector.value;
+      if (!isOff) saveSetting("browser", selector.id, (deviceIds[source] = selector.value));
       if (isOff || isInLobby(selector)) setDeviceEnabled(source, !isOff);
       handleChange(source);
     };
-    if (isSecureContext)
-      navigator.mediaDevices.addEventListener("devicechange", () => void listDevices(source));
+    getElement(`preview-${source}`).onclick = () => {
+      setDeviceEnabled(source, !isEnabled[source]);
+      handleChange(source);
+    };
   }
+  if (isSecureContext)
+    navigator.mediaDevices.addEventListener("devicechange", () => void listDevices());
 }

@@ -7,15 +7,20 @@ import type {
   Room,
 } from "../client/index.js";
 import { createElement, getElement } from "./elements.js";
-import { getDisplayName } from "./invitation.js";
+import { arrangeEnlargedTile, arrangeEqualTiles } from "./layout.js";
+import { getParticipantName } from "./names.js";
+import { applySpeaker } from "./speaker.js";
+import { Tile } from "./tile.js";
+import type { TileState } from "./tile.js";
 
-const ASPECT_RATIO = 16 / 9;
 const TILE_EVENTS = [
   "connected",
   "reconnecting",
   "reconnected",
   "connectionQualityChanged",
   "grantsChanged",
+  "mutedSourcesChanged",
+  "profileChanged",
   "participantConnected",
   "participantDisconnected",
   "subscriptionChanged",
@@ -30,68 +35,33 @@ const TILE_EVENTS = [
 
 const grid = getElement("grid");
 
-/** Selects the column count that gives the largest pictures. */
-function updateLayout(): void {
-  const tileCount = grid.querySelectorAll(".tile:not(.screen)").length;
-  const height = grid.clientHeight / (grid.querySelector(".screen:not([hidden])") ? 5 : 1);
-  const getPictureWidth = (count: number): number =>
-    Math.min(grid.clientWidth / count, (ASPECT_RATIO * height) / Math.ceil(tileCount / count));
-  let columnCount = 1;
-  for (let count = 2; count <= tileCount; ++count) {
-    if (getPictureWidth(count) > getPictureWidth(columnCount)) columnCount = count;
-  }
-  grid.style.setProperty("--column-count", String(columnCount));
-}
-
-interface TileState {
-  name: string;
-  /** Follows the name, and stays visible however long that is. */
-  label?: "you" | "muted" | "hidden";
-  /** Covers a picture that is not live. */
-  warning?: string;
-}
-
-class Tile {
-  private readonly name = createElement("bdi");
-  private readonly label = createElement("span");
-  private readonly warning = createElement("span");
-  private readonly caption = createElement("span", this.name, this.label);
-  readonly element = createElement("div", this.caption, this.warning);
-
-  constructor(className: string) {
-    this.caption.className = "caption";
-    this.warning.className = "warning";
-    this.element.className = `tile ${className}`;
-    this.element.setAttribute("role", "listitem");
-    grid.append(this.element);
-  }
-
-  showState({ name, label, warning = "" }: TileState): void {
-    this.name.textContent = name;
-    this.label.textContent = label ? ` (${label})` : "";
-    this.label.className = label ?? "";
-    this.warning.textContent = warning;
-  }
-}
-
 /** Without `canSubscribe`, the room is told of no tracks. */
-function describeParticipant(
-  { identity, tracks, isSubscribed, quality }: RemoteParticipant,
-  canSubscribe: boolean,
-): TileState {
+function describeParticipant(participant: RemoteParticipant, canSubscribe: boolean): TileState {
+  const { tracks, isSubscribed, quality } = participant;
   const unmutedTracks = [...tracks.values()].filter(({ isMuted }) => !isMuted);
   const isAudible = unmutedTracks.some(({ kind }) => kind === "audio");
   const stalledKind = unmutedTracks.find(({ isStalled }) => isStalled)?.kind;
   return {
-    name: getDisplayName(identity),
-    label: !isSubscribed ? "hidden" : isAudible || !canSubscribe ? undefined : "muted",
+    name: getParticipantName(participant),
+    labels: !isSubscribed ? ["hidden"] : isAudible || !canSubscribe ? [] : ["muted"],
     warning: quality?.quality === "lost" ? "No signal" : stalledKind && `No ${stalledKind}`,
   };
 }
 
-export function bindGrid(room: Room): void {
+/** Returns the function that updates the tiles, for a change that the room does not report. */
+export function bindGrid(room: Room): () => void {
   const local = room.localParticipant;
-  const localTile = new Tile("mirrored");
+  // The latest of the user's choices and of the screens that others have begun to share.
+  let enlargedTile: Tile | undefined;
+  const createTile = (className: string): Tile => {
+    const tile = new Tile(className, () => {
+      enlargedTile = enlargedTile === tile ? undefined : tile;
+      updateLayout();
+    });
+    grid.append(tile.element);
+    return tile;
+  };
+  const localTile = createTile("mirrored");
   const tiles = new Map<RemoteParticipant, Tile>();
   const players = new Map<
     RemoteTrack | LocalTrackPublication,
@@ -100,15 +70,37 @@ export function bindGrid(room: Room): void {
 
   const findTile = (participant: Participant): Tile | undefined =>
     "tracks" in participant ? tiles.get(participant) : localTile;
+  const updateLayout = (): void => {
+    const screens = [...players.values()].flatMap(({ screen }) => screen ?? []);
+    const shownTiles = [localTile, ...tiles.values(), ...screens].filter(
+      ({ element }) => !element.hidden,
+    );
+    const smallTiles = shownTiles.filter((tile) => tile !== enlargedTile);
+    const largeTiles = shownTiles.filter((tile) => tile === enlargedTile);
+    const area = { x: 0, y: 0, width: grid.clientWidth, height: grid.clientHeight };
+    if (area.width === 0 || area.height === 0) return;
+    const arrangeTiles = largeTiles.length > 0 ? arrangeEnlargedTile : arrangeEqualTiles;
+    const orderedTiles = [...largeTiles, ...smallTiles];
+    arrangeTiles(smallTiles.length, area).forEach((box, index) =>
+      orderedTiles[index]?.place(box, index < largeTiles.length),
+    );
+  };
   const updateTiles = (): void => {
-    localTile.showState({ name: getDisplayName(local.identity), label: "you" });
+    const isAudible =
+      local.trackPublications.get("microphone")?.isMuted === false &&
+      !local.mutedSources.includes("microphone");
+    const name = getParticipantName(local);
+    localTile.showState({ name, labels: isAudible ? ["you"] : ["you", "muted"] });
     for (const [participant, tile] of tiles)
       tile.showState(describeParticipant(participant, local.grants.subscribe));
     for (const [track, { player, owner, screen }] of players) {
       const warning = owner.quality?.quality === "lost" ? "No signal" : "";
-      screen?.showState({ name: `Screen of ${getDisplayName(owner.identity)}`, warning });
-      (screen?.element ?? player).hidden =
-        track.isMuted || ("tracks" in owner && !owner.isSubscribed);
+      screen?.showState({ name: `Screen of ${getParticipantName(owner)}`, warning });
+      const isWithheld =
+        "tracks" in owner
+          ? !owner.isSubscribed
+          : owner.mutedSources.some((source) => source === track.source);
+      (screen?.element ?? player).hidden = track.isMuted || isWithheld;
     }
     grid.classList.toggle("stale", room.state === "reconnecting");
     updateLayout();
@@ -120,8 +112,10 @@ export function bindGrid(room: Room): void {
   ): void => {
     const screen =
       track.source === "screen" && player instanceof HTMLVideoElement
-        ? new Tile("screen")
+        ? createTile("screen")
         : undefined;
+    if (screen && owner !== local) enlargedTile = screen;
+    if (player instanceof HTMLAudioElement) applySpeaker(player);
     (screen ?? findTile(owner))?.element.prepend(player);
     players.set(track, { player, owner, screen });
   };
@@ -140,7 +134,7 @@ export function bindGrid(room: Room): void {
   };
 
   room
-    .on("participantConnected", (participant) => tiles.set(participant, new Tile("remote")))
+    .on("participantConnected", (participant) => tiles.set(participant, createTile("remote")))
     .on("participantDisconnected", (participant) => {
       tiles.get(participant)?.element.remove();
       tiles.delete(participant);
@@ -152,6 +146,7 @@ export function bindGrid(room: Room): void {
       track.detach();
       removePlayer(track);
     })
+    .on("disconnected", () => (enlargedTile = undefined))
     .on("localTrackPublished", showLocalTrack)
     .on("localTrackReplaced", showLocalTrack)
     .on("localTrackUnpublished", removePlayer)
@@ -162,4 +157,5 @@ export function bindGrid(room: Room): void {
     });
   for (const name of TILE_EVENTS) room.on(name, updateTiles);
   new ResizeObserver(updateLayout).observe(grid);
+  return updateTiles;
 }

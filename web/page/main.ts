@@ -6,16 +6,22 @@ import * as devices from "./devices.js";
 import { ignoreRepeatedTaps } from "./double_tap.js";
 import { createElement, getElement } from "./elements.js";
 import { bindGrid } from "./grid.js";
-import { listGatewayUrls, obtainToken, readInvitation } from "./invitation.js";
+import * as invitation from "./invitation.js";
+import { bindLevelMeter } from "./level_meter.js";
 import { hasNotice, showCallError, showDeviceError, showNotice } from "./notices.js";
 import { bindPanels } from "./panels.js";
+import { findPreviewTrack, startPreview, stopPreview, watchPermission } from "./preview.js";
+import { bindSpeaker } from "./speaker.js";
 
 const LOBBY_RETRY_INTERVAL_MS = 1000;
+const SLOW_JOIN_MS = 3000;
+const SHORTCUT_BUTTON_IDS: Partial<Record<string, string>> = { d: "microphone", e: "camera" };
 const SOURCES = [...devices.DEVICE_SOURCES, "screen"] as const;
 type Source = (typeof SOURCES)[number];
 
 export const room = new Room();
 const local = room.localParticipant;
+const updateTiles = bindGrid(room);
 const joinButton = getElement<HTMLButtonElement>("join");
 
 // The newest request of each source, until it has taken effect.
@@ -35,6 +41,7 @@ function updateControl(source: Source): void {
   button.setAttribute("aria-pressed", String(isSourceEnabled(source)));
   button.disabled = !local.grants.publish;
   if (source !== "screen") devices.setDeviceEnabled(source, isSourceEnabled(source));
+  updateTiles();
 }
 
 /** The room has cancelled the captures. */
@@ -50,7 +57,7 @@ async function requestSource(source: Source, isEnabled: boolean): Promise<void> 
   if (source === "camera") await local.setCameraEnabled(isEnabled, constraints);
   else await local.setMicrophoneEnabled(isEnabled, constraints);
   if (deviceId === devices.getDeviceId(source)) publishedDeviceIds[source] = deviceId;
-  if (isEnabled) void devices.listDevices(source);
+  if (isEnabled) void devices.listDevices();
 }
 
 async function setSourceEnabled(source: Source, isEnabled: boolean): Promise<void> {
@@ -79,7 +86,7 @@ function watchDevice({ source, track }: LocalTrackPublication): void {
 }
 
 function applyDeviceSelection(source: devices.DeviceSource): void {
-  if (getElement("meeting").hidden) void devices.startPreview();
+  if (getElement("meeting").hidden) void startPreview(source);
   else void setSourceEnabled(source, local.grants.publish && devices.isDeviceEnabled(source));
 }
 
@@ -87,6 +94,9 @@ function showMeeting(isInCall: boolean): void {
   getElement("lobby").hidden = isInCall;
   getElement("meeting").hidden = !isInCall;
   devices.moveSelectors(getElement(isInCall ? "devices" : "lobby-devices"));
+  const callName = invitation.getDisplayName(room.name);
+  getElement("meeting-title").textContent = callName;
+  document.title = isInCall ? `${callName} · Listcast` : "Listcast";
   // No button gets the focus, because the user may still be typing.
   getElement(isInCall ? "grid" : "lobby-title").focus();
 }
@@ -95,14 +105,22 @@ async function joinCall(event: Event): Promise<void> {
   event.preventDefault();
   joinButton.disabled = true;
   showNotice("call", "");
+  const status = getElement("join-status");
+  status.textContent = "Joining…";
+  const timer = setTimeout(
+    () => (status.textContent = "Still joining. The service is slow to answer…"),
+    SLOW_JOIN_MS,
+  );
   try {
-    await room.connect(listGatewayUrls(), await obtainToken());
+    await room.connect(invitation.listGatewayUrls(), await invitation.obtainToken());
   } catch (error) {
     return showCallError(error);
   } finally {
+    clearTimeout(timer);
+    status.textContent = "";
     joinButton.disabled = false;
   }
-  devices.stopPreview();
+  devices.DEVICE_SOURCES.forEach(stopPreview);
   showMeeting(true);
   devices.DEVICE_SOURCES.forEach(applyDeviceSelection);
 }
@@ -111,7 +129,7 @@ async function joinCall(event: Event): Promise<void> {
 function returnToLobby(reason: unknown): void {
   if (!getElement("meeting").hidden) {
     resetControls();
-    (["connection", "audio", ...SOURCES] as const).forEach((topic) => showNotice(topic, ""));
+    (["connection", "audio", "host", "mute", ...SOURCES] as const).forEach((topic) => showNotice(topic, ""));
     showMeeting(false);
   }
   showCallError(reason);
@@ -125,31 +143,54 @@ function describeGrants(canPublish: boolean, canSubscribe: boolean): string {
 }
 
 async function copyInvitation(): Promise<void> {
+  const link = invitation.createInvitationLink(room.gateway);
   try {
-    await navigator.clipboard.writeText(location.href);
-    showNotice("call", `The invitation link is copied: ${location.href}`);
+    await navigator.clipboard.writeText(link);
+    showNotice("call", `The invitation link is copied: ${link}`);
   } catch {
-    showNotice("call", `Invitation link: ${location.href}`);
+    showNotice("call", `Invitation link: ${link}`);
   }
+}
+
+/** In a call, only the source's button turns it on. */
+function handlePermission(source: devices.DeviceSource): void {
+  if (getElement("meeting").hidden) void startPreview(source);
+  else showNotice(source, "");
+}
+
+function handleShortcut(event: KeyboardEvent): void {
+  const id = SHORTCUT_BUTTON_IDS[event.key];
+  // On a Mac, Control with these keys edits text.
+  const hasModifier = navigator.userAgent.includes("Mac") ? event.metaKey : event.ctrlKey;
+  if (!id || !hasModifier || event.altKey || getElement("meeting").hidden) return;
+  event.preventDefault();
+  if (!event.repeat) getElement(id).click();
 }
 
 async function prepareLobby(): Promise<void> {
   try {
-    await readInvitation();
+    await invitation.readInvitation();
   } catch (error) {
     setTimeout(() => void prepareLobby(), LOBBY_RETRY_INTERVAL_MS);
     return showCallError(error, "connection");
   }
   showNotice("connection", "");
+  // A join must not precede the devices of an earlier visit.
+  await devices.listDevices();
   joinButton.disabled = false;
   (document.querySelector<HTMLElement>("#lobby input:invalid") ?? joinButton).focus();
-  await devices.startPreview();
+  for (const source of devices.DEVICE_SOURCES) {
+    void watchPermission(source, () => handlePermission(source));
+    // The user can join while the browser asks about the first.
+    if (getElement("meeting").hidden) await startPreview(source);
+  }
 }
 
-bindGrid(room);
 bindPanels(room);
 bindChat(room);
 devices.bindDevices(applyDeviceSelection);
+bindSpeaker();
+bindLevelMeter(() => findPreviewTrack("microphone") ?? local.trackPublications.get("microphone")?.track);
 ignoreRepeatedTaps(() => getElement("meeting").hidden);
 room
   .on("reconnecting", () => {
@@ -180,6 +221,10 @@ room
     const names = sources.map((source) => source.replace("_", " ")).join(", ");
     showNotice("mute", names && `The call's host has muted your ${names}.`);
   })
+  .on("dataReceived", ({ identity, topic, payload }) => {
+    // Only the backend has no identity.
+    if (!identity && topic === "notice") showNotice("host", new TextDecoder().decode(payload));
+  })
   .on("audioPlaybackChanged", (canPlayAudio) => {
     const button = createElement("button", "Play sound");
     button.onclick = () => room.startAudio();
@@ -192,6 +237,7 @@ getElement("screen").hidden = !(isSecureContext && "getDisplayMedia" in navigato
 getElement("lobby").onsubmit = joinCall;
 getElement("invite").onclick = copyInvitation;
 getElement("leave").onclick = room.disconnect;
+addEventListener("keydown", handleShortcut);
 // Another invitation that differs only in its fragment loads nothing by itself.
 addEventListener("hashchange", () => location.reload());
 void prepareLobby();

@@ -3,11 +3,22 @@ import { ListcastError } from "../client/index.js";
 import { createElement, getElement } from "./elements.js";
 
 export type Topic =
-  "connection" | "call" | "grants" | "mute" | "chat" | "audio" | "camera" | "microphone" | "screen";
+  | "connection"
+  | "call"
+  | "host"
+  | "grants"
+  | "mute"
+  | "chat"
+  | "audio"
+  | "speaker"
+  | "camera"
+  | "microphone"
+  | "screen";
 
+const ANNOUNCEMENT_DURATION_MS = 5000;
 const BUSY_TEXT = "The service cannot admit anybody at the moment. Try again shortly.";
 const CALL_ERRORS: Partial<Record<string, string>> = {
-  call_full: "This call is full. It can have 12 people.",
+  call_full: "This call is full.",
   directory_unavailable: BUSY_TEXT,
   draining: BUSY_TEXT,
   expired: "You were disconnected while this device was asleep or offline. Join again.",
@@ -17,13 +28,14 @@ const CALL_ERRORS: Partial<Record<string, string>> = {
   isolated: "The service cannot reach the other people at the moment. Reconnecting…",
   left: "",
   media_unreachable: "Audio and video cannot reach the service. A firewall may block them.",
+  offline: "This device is offline. Check its connection and try again.",
   outcome_unknown:
     "The service did not confirm the join. The others may briefly see you in the call. Try again.",
   permission_denied: "This invitation does not allow that.",
   removed: "You were removed from the call, or it has ended.",
   replaced: "You joined this call in another tab or on another device.",
   token_expired: "This invitation has expired. Ask for a new one.",
-  unreachable: "The service is unreachable. Check your connection and try again.",
+  unreachable: "The service is unreachable. Try again shortly.",
 };
 
 const DEVICE_ERRORS: Partial<Record<string, string>> = {
@@ -35,7 +47,7 @@ const DEVICE_ERRORS: Partial<Record<string, string>> = {
 
 const notices = new Map<Topic, HTMLElement>();
 
-/** Replaces the topic's notice, or with an empty `text` removes it. `button` replaces Dismiss. */
+/** Replaces the topic's notice, or with an empty `text` removes it. `button` precedes Dismiss. */
 export function showNotice(topic: Topic, text: string, button?: HTMLElement): void {
   notices.get(topic)?.remove();
   if (!text) return;
@@ -45,10 +57,17 @@ export function showNotice(topic: Topic, text: string, button?: HTMLElement): vo
   if (topic !== "connection") {
     const dismissButton = createElement("button", "Dismiss");
     dismissButton.onclick = () => notice.remove();
-    notice.append(button ?? dismissButton);
+    notice.append(button ?? "", dismissButton);
   }
   notices.set(topic, notice);
   getElement("notice").append(notice);
+}
+
+/** Only screen readers show it. */
+export function announceText(text: string): void {
+  const announcement = createElement("p", text);
+  getElement("announcements").append(announcement);
+  setTimeout(() => announcement.remove(), ANNOUNCEMENT_DURATION_MS);
 }
 
 export function hasNotice(topic: Topic): boolean {
@@ -56,12 +75,17 @@ export function hasNotice(topic: Topic): boolean {
 }
 
 export function showCallError(error: unknown, topic: Topic = "call"): void {
-  const text = CALL_ERRORS[error instanceof ListcastError ? error.code : ""];
+  const code = error instanceof ListcastError ? error.code : "";
+  const text = CALL_ERRORS[code === "unreachable" && !navigator.onLine ? "offline" : code];
   if (text === undefined) console.error(error);
   showNotice(topic, text ?? "Something went wrong. Try again.");
 }
 
-export function showDeviceError(source: "camera" | "microphone" | "screen", error: unknown): void {
+export function showDeviceError(
+  source: "camera" | "microphone" | "screen",
+  error: unknown,
+  button?: HTMLElement,
+): void {
   if (error instanceof ListcastError) return showCallError(error, source);
   // A cancelled picker has the name of a denial. Only the message tells of one by the system.
   const { name, message } = error as Error;
@@ -69,5 +93,5 @@ export function showDeviceError(source: "camera" | "microphone" | "screen", erro
   const cause = isSecureContext
     ? (DEVICE_ERRORS[name] ?? "it could not be started.")
     : "the page was not loaded over HTTPS.";
-  showNotice(source, `The ${source} is unavailable: ${cause}`);
+  showNotice(source, `The ${source} is unavailable: ${cause}`, button);
 }

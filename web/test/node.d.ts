@@ -5,5 +5,6 @@ declare module "node:test" {
 
 declare module "node:assert/strict" {
   export function deepEqual<Value>(actual: Value, expected: Value): void;
+  export function ok(value: boolean, message: string): void;
   export function throws(run: () => unknown, expected: object): void;
 }
