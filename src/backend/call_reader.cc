@@ -163,23 +163,41 @@ proto::CallNames merge_listings(const cluster::ClusterConfig& cluster,
   return calls;
 }
 
-// Reads the first `limit` listed names, and returns those calls that have not ended.
+// Returns the first `limit` of `calls` that match, and moves `next_after` back if more do.
+proto::CallNames select_calls(const proto::CallNames& calls, const NameFilter& filter, size_t limit,
+                              std::optional<std::string>& next_after) {
+  proto::CallNames matches;
+  for (int index = 0; index < calls.names_size(); ++index) {
+    if (!filter(calls.names(index))) continue;
+    if (std::cmp_equal(matches.names_size(), limit)) {
+      next_after = *matches.names().rbegin();
+      break;
+    }
+    matches.add_names(calls.names(index));
+    matches.add_versions(calls.versions(index));
+  }
+  return matches;
+}
+
+// Reads the first `limit` listed names that match, and returns those calls that have not ended.
 CallPage read_listed_calls(const DirectoryAdmin& directory, CallReader& reader,
-                           const std::string& after_name, size_t limit) {
+                           const std::string& after_name, size_t limit, const NameFilter& filter) {
+  const size_t name_count = filter ? kMaxPageSize : limit;
   const cluster::ClusterConfig& cluster = *directory.cluster;
   std::vector<proto::CallNames> listings(cluster.directories.size());
   reader.visit_nodes([&](size_t node) {
     listings[node] = parse_response<proto::CallNames>(
         directory.make_client(node, kListTimeout)
             .send_request(Method::kGet, "/v1/live-calls",
-                          {{"after", after_name}, {"limit", std::to_string(limit + 1)}}));
+                          {{"after", after_name}, {"limit", std::to_string(name_count + 1)}}));
   });
   std::vector<std::optional<Majority>> majorities(cluster.directory.shard_count);
   for (uint32_t shard = 0; shard < majorities.size(); ++shard)
     majorities[shard] = find_majority(listings, shard);
   CallPage page;
-  const proto::CallNames calls =
-      merge_listings(cluster, listings, majorities, limit, page.next_after);
+  proto::CallNames calls =
+      merge_listings(cluster, listings, majorities, name_count, page.next_after);
+  if (filter) calls = select_calls(calls, filter, limit, page.next_after);
   size_t unread_count = 0;
   for (std::optional<membership::Roster>& roster : reader.read_rosters(calls)) {
     unread_count += roster ? 0 : 1;
@@ -207,13 +225,15 @@ PageRange read_page_range(const http::HttpRequest& request, size_t max_limit) {
           limit};
 }
 
-CallPage list_calls(const DirectoryAdmin& directory, const std::string& after_name, size_t limit) {
+CallPage list_calls(const DirectoryAdmin& directory, const std::string& after_name, size_t limit,
+                    const NameFilter& filter) {
   CallReader reader(directory);
-  CallPage page = read_listed_calls(directory, reader, after_name, limit);
+  CallPage page = read_listed_calls(directory, reader, after_name, limit, filter);
   // A replica that lags lists ended calls, which must not shorten the page.
   while (page.calls.size() < limit && page.next_after && !page.error) {
-    CallPage rest = read_listed_calls(directory, reader, *page.next_after,
-                                      std::max(limit - page.calls.size(), kDefaultPageSize));
+    CallPage rest =
+        read_listed_calls(directory, reader, *page.next_after,
+                          std::max(limit - page.calls.size(), kDefaultPageSize), filter);
     std::ranges::move(rest.calls, std::back_inserter(page.calls));
     page.next_after = std::move(rest.next_after);
     page.error = std::move(rest.error);

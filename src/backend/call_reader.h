@@ -2,6 +2,7 @@
 // the calls on whose version no majority agrees, and for ends whose commit a replica lacks.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 
@@ -28,8 +29,12 @@ struct CallPage {
   std::optional<http::HttpError> error;
 };
 
-// Lists up to `limit` (at most kMaxPageSize) of the calls with names above `after_name`.
-CallPage list_calls(const DirectoryAdmin& directory, const std::string& after_name, size_t limit);
+using NameFilter = std::function<bool(std::string_view name)>;
+
+// Lists up to `limit` (at most kMaxPageSize) of the calls with names above `after_name`. With a
+// `filter`, it lists all those names, and reads only the calls that match.
+CallPage list_calls(const DirectoryAdmin& directory, const std::string& after_name, size_t limit,
+                    const NameFilter& filter = nullptr);
 
 // Returns the roster of each name, or nothing if no replica could read it. One that is not active
 // means that there is no such call.

@@ -476,6 +476,19 @@ bool History::has_call(const std::string& name) const {
   return select.executeStep();
 }
 
+std::vector<RecordedCall> History::list_calls(const RecordedCall& position, size_t limit) const {
+  const std::lock_guard lock(mutex_);
+  SQLite::Statement select(*database_,
+                           "SELECT name, last_seen_at FROM call_names "
+                           "WHERE (last_seen_at, name) < (?, ?) "
+                           "ORDER BY last_seen_at DESC, name DESC LIMIT ?");
+  SQLite::bind(select, position.seen_at, position.name, static_cast<int64_t>(limit));
+  std::vector<RecordedCall> calls;
+  while (select.executeStep())
+    calls.push_back({select.getColumn(0).getString(), select.getColumn(1).getDouble()});
+  return calls;
+}
+
 void History::select_events(const HistoryQuery& query, const HistoryCursor& cursor,
                             std::vector<std::pair<HistoryCursor, json>>& rows) const {
   // The keys of the directory's outages are those from ?8 to ?9.

@@ -68,6 +68,12 @@ struct HistoryQuery {
   std::optional<uint32_t> shard;
 };
 
+// A name, and when a call of that name was last looked up. The default precedes all of them.
+struct RecordedCall {
+  std::string name;
+  double seen_at = 1e18;
+};
+
 // Verdicts, degraded flows and failovers on disk, with the names of their calls. Thread-safe.
 // Every method throws if SQLite fails.
 class History {
@@ -102,6 +108,8 @@ class History {
   std::optional<std::string> find_gap_reason(const HistoryQuery& query) const;
   // Whether a call of this name was recorded within the retention limits, with or without events.
   bool has_call(const std::string& name) const;
+  // Returns up to `limit` of those names that follow `position`, the latest first.
+  std::vector<RecordedCall> list_calls(const RecordedCall& position, size_t limit) const;
   // Returns the matching events, the most recently seen first. Sets `*next_cursor` if more may
   // match. The silence of a home link ends when its member left.
   nlohmann::json list_events(const HistoryQuery& query,

@@ -144,6 +144,11 @@ bool HistoryStore::has_call(const std::string& name) const {
   return read_history([&](const History& history) { return history.has_call(name); });
 }
 
+std::vector<RecordedCall> HistoryStore::list_calls(const RecordedCall& position,
+                                                   size_t limit) const {
+  return read_history([&](const History& history) { return history.list_calls(position, limit); });
+}
+
 json HistoryStore::list_events(const HistoryQuery& query) const {
   json page = read_history([&](const History& history) {
     std::optional<HistoryCursor> next;

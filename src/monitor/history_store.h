@@ -30,8 +30,9 @@ class HistoryStore {
   // Returns a recent result of History::list_unnamed_events once, and otherwise no events.
   nlohmann::json take_unnamed_events();
 
-  // These three throw admin::HttpError 503 if the file cannot be read within a second.
+  // These four throw admin::HttpError 503 if the file cannot be read within a second.
   bool has_call(const std::string& name) const;
+  std::vector<RecordedCall> list_calls(const RecordedCall& position, size_t limit) const;
   // Returns the response to GET /v1/history.
   nlohmann::json list_events(const HistoryQuery& query) const;
   // Returns the periods in which events were recorded. The current one has no end.

@@ -3,12 +3,12 @@
 #include <fmt/format.h>
 
 #include "auth/token.h"
-#include "backend/call_reader.h"
 #include "cluster/find_node.h"
 #include "cluster/reload.h"
 #include "io/clock.h"
 #include "membership/placement.h"
 #include "monitor/call_lookup.h"
+#include "monitor/call_search.h"
 #include "monitor/call_trace.h"
 #include "monitor/dashboard.h"
 #include "monitor/fleet_summary.h"
@@ -47,20 +47,6 @@ const cluster::RelayNode& get_relay(const Fleet& fleet, const std::string& name)
   const cluster::RelayNode* relay = cluster::find_node(fleet.get_access().config.relays, name);
   if (relay == nullptr) throw admin::HttpError(404, "the cluster has no relay '" + name + "'");
   return *relay;
-}
-
-json list_calls(const ClusterAccess& access, const HttpRequest& request) {
-  const backend::PageRange range = backend::read_page_range(request, kMaxResultCount);
-  const backend::CallPage page =
-      backend::list_calls({std::make_shared<cluster::ClusterConfig>(access.config), access.token},
-                          range.after_name, range.limit);
-  json response = {{"calls", json::array()}};
-  for (const membership::Roster& call : page.calls) {
-    response["calls"].push_back({{"name", call.call_name}, {"member_count", call.members.size()}});
-  }
-  if (page.next_after) response["next_after"] = *page.next_after;
-  if (page.error) response["incomplete_reason"] = page.error->what();
-  return response;
 }
 
 }  // namespace
@@ -143,7 +129,10 @@ void Monitor::add_routes() {
                            request.get_parameter("to_site"));
   });
   add_route("/v1/calls", [this](const HttpRequest& request) {
-    return list_calls(get_fleet()->get_access(), request);
+    return list_running_calls(get_fleet()->get_access(), request);
+  });
+  add_route("/v1/recorded-calls", [this](const HttpRequest& request) {
+    return list_recorded_calls(get_fleet()->get_access(), history_, request);
   });
   add_route("/v1/traces", [this](const HttpRequest& request) {
     const std::shared_ptr<Fleet> fleet = get_fleet();
@@ -266,8 +255,11 @@ void Monitor::check_call_name(const std::string& name) const {
   } catch (const admin::HttpError& error) {
     if (error.get_code() == "call_ended") return;
     if (error.get_status() == 404) {
-      throw admin::HttpError(
-          404, fmt::format("neither the history nor the directory has a call named '{}'", name));
+      std::string message =
+          fmt::format("neither the history nor the directory has a call named '{}'", name);
+      if (const std::vector<std::string> names = suggest_call_names(history_, name); !names.empty())
+        message += fmt::format("; similar names are '{}'", fmt::join(names, "', '"));
+      throw admin::HttpError(404, message);
     }
     throw admin::HttpError(
         503, fmt::format("the history has no call named '{}', and {}", name, error.what()));

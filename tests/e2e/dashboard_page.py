@@ -91,7 +91,7 @@ class DashboardPage(BidiTab):
             file_name = f"{self._browser_name}-{name}-{self.run_script('return innerWidth')}.png"
             (Path(directory) / file_name).write_bytes(base64.b64decode(image["data"]))
         wide_elements = self.run_script("""
-            return [...document.querySelectorAll("html, .panel")]
+            return [...document.querySelectorAll("html, .panel, .tree")]
                 .filter((e) => e.scrollWidth > e.clientWidth).map((e) => e.id || e.tagName)""")
         assert wide_elements == []
 

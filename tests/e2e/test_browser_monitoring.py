@@ -141,6 +141,14 @@ def test_each_lossy_link_of_a_browser_is_named(
             wait_until(lambda: f"uplink ann → {ANN_GATEWAY}" in read_text(dashboard, "main"))
             submit_text(dashboard, "call-name", CALL)
             wait_until(lambda: BOB_GATEWAY in read_text(dashboard, ".tree"))
+            labels = ".tree > li > .node small"
+            wait_until(lambda: set(read_text(dashboard, labels).split("\n")) == {"audio", "video"})
+            for width in (1280, 800, 500):
+                dashboard.set_window_size(width, 900)
+                wait_until(lambda: dashboard.execute_script("""
+                    const { right } = trace.getBoundingClientRect();
+                    return [...document.querySelectorAll(".tree .node")].every(
+                        (node) => node.getBoundingClientRect().right <= right);"""))
 
 
 def test_trace_of_two_browsers_on_one_gateway_has_no_relay(

@@ -19,6 +19,8 @@ from media_load import start_load
 CALL_PREFIX = "<img src=x>/'&" + "w" * 100
 CALL = f"{CALL_PREFIX}-0"
 IDLE_CALLS = [f"idle-{index:02}" for index in range(60)]
+# More than one step of a search.
+RECORDED_CALLS = [*(f"old_{index}" for index in range(12_000)), "Réunion 100%"]
 STORED_EVENT_COUNT = 120
 # 00:00 UTC today. Stored event N ended N minutes earlier.
 MIDNIGHT = int(time.time()) // 86400 * 86400
@@ -39,6 +41,9 @@ def store_events(cluster):
             database.execute(
                 "INSERT INTO events (key, started_at, last_seen_at, loss_percent, body) "
                 "VALUES ('stored', ?, ?, 0, ?)", (end - 1, end, json.dumps(body)))
+        # Several names share a time, as those of one lookup do.
+        names = [(name, MIDNIGHT - index // 7) for index, name in enumerate(RECORDED_CALLS)]
+        database.executemany("INSERT INTO call_names VALUES (?, ?)", names)
 
 
 @pytest.fixture(scope="module")
@@ -158,6 +163,54 @@ def test_calls_are_listed_in_pages(cluster, page):
     page.wait_for_text("#members", "1 member: ann")
 
 
+def test_search_ignores_case_and_spaces_and_finds_ended_calls(cluster, page):
+    page.sign_in(cluster, width=390)
+    page.submit_text("#call-name", " IDLE-5 ")
+    wait_until(lambda: page.list_texts("#similar-calls td a") == IDLE_CALLS[50:])
+    page.click_element("#similar-calls p a")
+    wait_until(lambda: page.list_texts("#calls td a") == IDLE_CALLS[50:])
+    page.submit_text("#call-search", "RÉUNION")
+    page.wait_for_text("#recorded-calls", "Réunion 100%")
+    assert page.list_texts("#recorded-calls .badge") == ["ended"]
+    page.wait_for_text("#calls", "No running call matches")
+    page.check_layout("search")
+    page.submit_text("#call-search", "<IMG")
+    wait_until(lambda: page.list_texts("#recorded-calls .badge") == ["running"])
+    assert page.list_texts("img") == []
+
+
+def test_pages_of_a_search_have_each_match_once(cluster):
+    def list_matches(path, search, limit, parameter, next_field):
+        names, position = [], {}
+        while position is not None:
+            query = urllib.parse.urlencode({"search": search, "limit": limit, **position})
+            response = cluster.fetch_json(MONITOR, f"{path}?{query}")
+            names += [call["name"] for call in response["calls"]]
+            position = {parameter: response[next_field]} if next_field in response else None
+        return sorted(names)
+
+    assert list_matches("/v1/calls", "5", 4, "after", "next_after") == [
+        name for name in IDLE_CALLS if "5" in name]
+    for search in ("99", "%", "D_1000"):
+        assert list_matches("/v1/recorded-calls", search, 100, "cursor", "next_cursor") == sorted(
+            name for name in RECORDED_CALLS if search.lower() in name)
+    result = cluster.run_command("call", "history", "réunion ", "--since=0s", exit_code=4)
+    assert "similar names are 'Réunion 100%'" in result.stderr
+
+
+def test_lossy_link_is_not_shown_as_up(cluster, page):
+    page.sign_in(cluster)
+    page.run_script("""
+        const fetchResponse = window.originalFetch = fetch;
+        window.fetch = async (url, options) => {
+            const body = await (await fetchResponse(url, options)).json();
+            Object.assign(body.links?.[0] ?? {}, {state: "up", lost: 3, loss_percent: 0.3});
+            return new Response(JSON.stringify(body));
+        };
+        location.hash = "view=relay&name=site-0-relay-0";""")
+    wait_until(lambda: page.list_texts("#links .badge")[:2] == ["lossy", "up"])
+
+
 def test_bad_names_are_not_reported_as_out_of_date(cluster, page):
     page.sign_in(cluster)
     for name, message in [("nobody", "no call is named"), ("x" * 300, "must be 1 to"),
@@ -264,6 +317,16 @@ def test_failed_nodes_are_named(make_cluster, page):
     cluster.run_command("cluster", "remove-gateway", "site-1-gateway-0")
     cluster.run_command("reload", "site-2-relay-1")
     page.wait_for_text("#health", "another cluster file than this monitor’s on site-2-relay-1")
+
+
+def test_banner_is_critical_without_any_gateway_or_relay(make_cluster, page):
+    cluster = make_cluster(site_count=1, replica_count=1, gateways_per_site=1)
+    cluster.start_all()
+    page.sign_in(cluster)
+    for kind, text in (("gateway", "No gateway is ready"), ("relay", "No relay answers")):
+        for name in cluster.read_nodes(kind):
+            cluster.stop_node(name, signal.SIGKILL)
+        page.wait_for_text("#health.critical", text)
 
 
 def test_killed_relay_has_no_link_that_is_down(make_cluster, page):

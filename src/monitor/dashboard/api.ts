@@ -147,6 +147,11 @@ export interface Calls {
   incomplete_reason?: string;
 }
 
+export interface RecordedCalls {
+  calls: { name: string; seen_at: number; state: string }[];
+  next_cursor?: string;
+}
+
 export interface TraceHop extends LossCount {
   hop: Hop;
   residual?: LossCount;

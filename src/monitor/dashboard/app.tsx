@@ -1,7 +1,9 @@
 // Sign-in, the header, and the choice of view.
 import type { Health } from "./api.js";
-import { CallList, CallView } from "./call.js";
+import { CallView } from "./call.js";
+import { CallList } from "./call_list.js";
 import { CapacityView } from "./capacity.js";
+import { readSubmittedText } from "./elements.js";
 import { HistoryPanel, VerdictPanel } from "./events.js";
 import { HealthBanner, NodePanels } from "./health.js";
 import { Overview } from "./overview.js";
@@ -30,11 +32,6 @@ function selectView(route: Route, healthQuery: Query<Health>): [heading: string,
   }
 }
 
-function readSubmittedText(event: React.FormEvent<HTMLFormElement>): string {
-  event.preventDefault();
-  return event.currentTarget.querySelector("input")?.value ?? "";
-}
-
 function Dashboard() {
   const { signOut } = React.useContext(SessionContext);
   const [zone, setZone] = React.useState(localStorage.getItem("zone") === "UTC" ? "UTC" : LOCAL_ZONE);
@@ -61,8 +58,8 @@ function Dashboard() {
           ))}
         </nav>
         <form role="search" onSubmit={(event) => openRoute({ view: "call", name: readSubmittedText(event) })}>
-          <input id="call-name" placeholder="Call name" aria-label="Call name" required />
-          <button>Open</button>
+          <input id="call-name" placeholder="Call name, or a part" aria-label="Call name, or a part of it" required />
+          <button>Find</button>
         </form>
         <select id="zone" aria-label="Time zone" value={zone} onChange={changeZone}>
           {[...new Set([LOCAL_ZONE, "UTC"])].map((name) => <option key={name}>{name}</option>)}

@@ -1,21 +1,21 @@
-// The list of calls, and one call: its members, a forwarding tree per stream, and its history.
-import type { Calls, Flow, Stream, Trace, TraceHop } from "./api.js";
+// One call: its members, a forwarding tree per stream, and its history.
+import type { Flow, Stream, Trace, TraceHop } from "./api.js";
+import { SimilarCalls } from "./call_list.js";
 import { groupItems } from "./collections.js";
-import { Badge, CursorPager, Notice, PAGE_SIZE, Panel, Table } from "./elements.js";
+import { Badge, Notice, Panel } from "./elements.js";
 import { HistoryPanel } from "./events.js";
-import { formatLoss, formatPercent, formatQuantity } from "./format.js";
+import { formatLoss, formatPercent, formatQuantity, isLossy } from "./format.js";
 import { QueryResult, useQuery } from "./query.js";
-import { CallLink, RelayLink, useRoute } from "./route.js";
+import { RelayLink } from "./route.js";
 
-// The relays' own thresholds for a hop.
-const getLossClass = (count: TraceHop) =>
-  (count.responsive === false || (count.lost >= 2 && count.loss_percent >= 0.2) ? "loss" : "");
+const getLossClass = (count: TraceHop) => (count.responsive === false || isLossy(count) ? "loss" : "");
 
 function describeCount(count: TraceHop): string {
   if (count.responsive === false) return "no answer";
   return count.lost > 0 ? `${formatLoss(count)} (${formatPercent(count.loss_percent)})` : formatLoss(count);
 }
 
+const LINK_NAMES: Record<string, string> = { uplink: "uplink", downlink: "downlink" };
 // Why a member has no path of a stream.
 const RECEIVER_TEXTS: Record<string, string> = {
   unreachable: "no answer",
@@ -47,13 +47,15 @@ function Branches({ flows, index, children }: React.PropsWithChildren<{ flows: F
         return link && (
           <li key={key}>
             <span className={`edge ${getLossClass(link)}`}>
-              link: {describeCount(link)}
-              {link.responsive !== false && (
-                <>
-                  {" · "}{link.delay_ms?.toFixed(1)} ms
-                  {link.lost > 0 && link.residual && <small>{formatPercent(link.residual.loss_percent)} after repair</small>}
-                </>
-              )}
+              <span>
+                <b>{LINK_NAMES[link.hop.type] ?? "link"}</b>
+                {link.responsive !== false && link.delay_ms !== undefined && ` ${link.delay_ms.toFixed(1)}\u00a0ms`}
+              </span>
+              <small>
+                {describeCount(link)}
+                {link.responsive !== false && link.lost > 0 && link.residual &&
+                  `, ${formatPercent(link.residual.loss_percent)} after repair`}
+              </small>
             </span>
             {relay?.hop.type === "relay" || relay?.hop.type === "gateway" ? (
               <>
@@ -72,18 +74,41 @@ function Branches({ flows, index, children }: React.PropsWithChildren<{ flows: F
   );
 }
 
-function StreamTree({ stream, flows }: { stream: Stream; flows: Flow[] }) {
-  const { sender_identity: sender, kind, track, receivers } = stream;
-  const label = [kind !== "unknown" && kind, track !== null && `track ${track}`].filter(Boolean).join(", ");
+// Only a sender's several streams of one kind, such as simulcast layers, need their numbers.
+function describeStream(stream: Stream, streams: Stream[]): string {
+  const peers = streams.filter(({ sender, kind }) => sender === stream.sender && kind === stream.kind);
+  if (stream.kind === "unknown") return `track ${stream.track}`;
+  return peers.length > 1 ? `${stream.kind} ${peers.indexOf(stream) + 1} of ${peers.length}` : stream.kind;
+}
+
+// A tree that is too wide runs downward, until its width changes. Otherwise it would hide hops.
+function useVerticalLayout(tree: React.RefObject<HTMLElement>): boolean {
+  const [overflowWidth, setOverflowWidth] = React.useState(0);
+  const checkWidth = () => {
+    const { scrollWidth = 0, clientWidth = 0 } = tree.current ?? {};
+    if (scrollWidth > clientWidth) setOverflowWidth(innerWidth);
+    else if (innerWidth !== overflowWidth) setOverflowWidth(0);
+  };
+  React.useLayoutEffect(() => {
+    checkWidth();
+    addEventListener("resize", checkWidth);
+    return () => removeEventListener("resize", checkWidth);
+  });
+  return overflowWidth > 0;
+}
+
+function StreamTree({ stream, label, flows }: { stream: Stream; label: string; flows: Flow[] }) {
+  const { sender_identity: sender, receivers } = stream;
+  const tree = React.useRef<HTMLUListElement>(null);
   return (
-    <ul className="tree scroller" tabIndex={0}>
+    <ul ref={tree} className={useVerticalLayout(tree) ? "tree vertical" : "tree"}>
       <li>
         <span className="node"><bdi>{sender}</bdi><small>{label}</small></span>
         <Branches flows={flows} index={0}>
           {receivers.filter(({ member }) => !flows.some(({ receiver }) => receiver === member)).map(({ member, identity, state }) => (
             <li key={member}>
               <span className={`edge absent ${state === "unreachable" || state === "no_path" ? "loss" : ""}`}>
-                {RECEIVER_TEXTS[state] ?? "path unknown"}
+                <span>{RECEIVER_TEXTS[state] ?? "path unknown"}</span>
               </span>
               <bdi className="node">{identity}</bdi>
             </li>
@@ -115,7 +140,7 @@ function Streams({ trace }: { trace: Trace }) {
       {!hasTelemetry && <Notice>The relays measure no paths, because relay.telemetry is off.</Notice>}
       {hasTelemetry && streams.length === 0 && <p className="muted">No relay that answers carries media of this call.</p>}
       {streams.map((stream) => (
-        <StreamTree key={`${stream.sender} ${stream.track}`} stream={stream}
+        <StreamTree key={`${stream.sender} ${stream.track}`} stream={stream} label={describeStream(stream, streams)}
                     flows={flows.filter(({ sender, track }) => sender === stream.sender && track === stream.track)} />
       ))}
     </>
@@ -128,26 +153,9 @@ export function CallView({ name }: { name: string }) {
     <>
       <Panel title="Now" id="trace" subtitle="loss in the last 12 s, and one-way delay; a link’s counts are of all its streams">
         <QueryResult query={query}>{(trace) => <Streams trace={trace} />}</QueryResult>
+        {query.failure?.status === 404 && <SimilarCalls name={name} />}
       </Panel>
       {query.failure?.status !== 400 && <HistoryPanel call={name} />}
     </>
-  );
-}
-
-export function CallList() {
-  const query = useQuery<Calls>("calls", { after: useRoute().cursor, limit: PAGE_SIZE });
-  return (
-    <Panel title="Calls with members" id="calls" subtitle="by name; search by name for one that has ended">
-      <QueryResult query={query}>
-        {({ calls, next_after: nextCursor, incomplete_reason: incompleteReason }) => (
-          <>
-            {incompleteReason && <Notice>The list is incomplete: {incompleteReason}.</Notice>}
-            <Table headers={["Call", "Members"]} emptyText={nextCursor || incompleteReason ? "" : "No call has members."}
-                   rows={calls.map(({ name, member_count: count }) => ({ key: name, cells: [<CallLink name={name} />, count] }))} />
-            <CursorPager summary={formatQuantity(calls.length, "call")} nextCursor={nextCursor} />
-          </>
-        )}
-      </QueryResult>
-    </Panel>
   );
 }

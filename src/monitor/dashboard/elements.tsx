@@ -4,11 +4,16 @@ import { Link, useRoute } from "./route.js";
 
 export const PAGE_SIZE = 50;
 
+export function readSubmittedText(event: React.FormEvent<HTMLFormElement>): string {
+  event.preventDefault();
+  return event.currentTarget.querySelector("input")?.value ?? "";
+}
+
 export function Notice({ children }: React.PropsWithChildren) {
   return <p className="notice">{children}</p>;
 }
 
-// Only "up" and "ready" are green, so a state that this page does not know never looks healthy.
+// Only "up", "ready" and "running" are green, so a state that this page does not know never looks healthy.
 export function Badge({ state }: { state: string }) {
   return <span className={`badge ${state}`}>{state}</span>;
 }
@@ -80,14 +85,18 @@ export function useOffset(): number {
   return Math.max(0, parseInt(useRoute().offset ?? "") || 0);
 }
 
-// Links to the first and the next page of a list whose position is the route's `cursor`.
-export function CursorPager({ summary, nextCursor }: { summary: string; nextCursor?: string }) {
+// Links to the first and the next page of a list whose position is the route's `parameter`.
+export function CursorPager({ summary, nextCursor, parameter = "cursor" }: {
+  summary: string;
+  nextCursor?: string;
+  parameter?: string;
+}) {
   const route = useRoute();
   return (
     <nav className="controls pager" aria-label="Pages">
-      <span>{summary}{nextCursor ? "; more follow" : route.cursor ? "; this is the last page" : ""}</span>
-      {route.cursor && <Link to={{ ...route, cursor: undefined }}>First page</Link>}
-      {nextCursor && <Link to={{ ...route, cursor: nextCursor }} rel="next">Next page</Link>}
+      <span>{summary}{nextCursor ? "; more follow" : route[parameter] ? "; this is the last page" : ""}</span>
+      {route[parameter] && <Link to={{ ...route, [parameter]: undefined }}>First page</Link>}
+      {nextCursor && <Link to={{ ...route, [parameter]: nextCursor }} rel="next">Next page</Link>}
     </nav>
   );
 }

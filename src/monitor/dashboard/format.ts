@@ -9,6 +9,9 @@ export const formatQuantity = (count: number, noun: string) =>
 export const formatLoss = (count: LossCount) =>
   `${formatCount(count.lost)} of ${formatCount(count.sent)} lost`;
 
+// The relays' own thresholds for a hop.
+export const isLossy = (count: LossCount) => count.lost >= 2 && count.loss_percent >= 0.2;
+
 export function formatPercent(percent: number): string {
   if (percent === 0) return "0%";
   return percent < 0.01 ? "<0.01%" : `${percent.toFixed(2)}%`;

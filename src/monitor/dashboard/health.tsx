@@ -60,6 +60,11 @@ function summarizeHealth({ data, failure }: Query<Health>): [label: string, stat
   if (!data) return ["Loading…", "unknown"];
   if (data.shards.may_be_cut_off) return ["This monitor is cut off, or joins are refused", "critical"];
   if (data.shards.blocked_count > 0) return ["Joins are refused", "critical"];
+  const { up = 0, draining = 0, unreachable = 0 } = data.relay_counts;
+  if (up + draining === 0 && unreachable > 0) return ["No relay answers", "critical"];
+  const gateways = countReadyNodes(data, "gateway");
+  if (gateways.readyCount === 0 && data.nodes.some(({ kind, state }) => kind === "gateway" && state !== "unknown"))
+    return ["No gateway is ready", "critical"];
   return listProblems(data).length > 0 ? ["Degraded", "warning"] : ["Healthy", "healthy"];
 }
 

@@ -3,8 +3,8 @@ import { Notice } from "./elements.js";
 import { Time } from "./time.js";
 
 const REFRESH_INTERVAL_MS = 2000;
-// An answer is out of date this long after its request began, whether or not a request has failed.
-const MAX_AGE_MS = 7000;
+// An answer is out of date once its successor is this late, whether or not a request has failed.
+const MAX_DELAY_MS = 5000;
 const REQUEST_TIMEOUT_MS = 15000;
 
 export const SessionContext = React.createContext<{
@@ -66,7 +66,11 @@ function useClock(): number {
   return Date.now();
 }
 
-export function useQuery<Data>(path: string, parameters: QueryParameters = {}): Query<Data> {
+export function useQuery<Data>(
+  path: string,
+  parameters: QueryParameters = {},
+  intervalMs = REFRESH_INTERVAL_MS,
+): Query<Data> {
   const url = `v1/${path}?${encodeParameters(parameters)}`;
   const { token, signOut } = React.useContext(SessionContext);
   const [state, setState] = React.useState<Query<Data> & { url?: string }>({});
@@ -81,7 +85,7 @@ export function useQuery<Data>(path: string, parameters: QueryParameters = {}): 
       if (!isActive) return;
       if (result.failure?.status === 401) return signOut("The monitor refused this token.");
       setState((previous) => ({ ...(previous.url === url ? previous : {}), ...result, url }));
-      timer = setTimeout(() => void poll(), REFRESH_INTERVAL_MS);
+      timer = setTimeout(() => void poll(), result.failure ? REFRESH_INTERVAL_MS : intervalMs);
     };
     void poll();
     return () => {
@@ -89,11 +93,12 @@ export function useQuery<Data>(path: string, parameters: QueryParameters = {}): 
       request.abort();
       clearTimeout(timer);
     };
-  }, [url, token, signOut]);
+  }, [url, token, signOut, intervalMs]);
 
   const query = state.url === url ? state : {};
   // The absolute value covers a clock that was set back.
-  const isOverdue = Math.abs(useClock() - (query.requestTime ?? startTime)) > MAX_AGE_MS;
+  const maxAge = MAX_DELAY_MS + (query.requestTime ? intervalMs : REFRESH_INTERVAL_MS);
+  const isOverdue = Math.abs(useClock() - (query.requestTime ?? startTime)) > maxAge;
   if (query.failure || !isOverdue) return query;
   return { ...query, failure: { status: 0, message: "the monitor does not answer in time" } };
 }

@@ -2,7 +2,7 @@
 import type { Links, RelayStatus } from "./api.js";
 import { Badge, Panel, Table, Tile } from "./elements.js";
 import { VerdictPanel } from "./events.js";
-import { formatCompact, formatCount, formatLoss, formatPercent } from "./format.js";
+import { formatCompact, formatCount, formatLoss, formatPercent, isLossy } from "./format.js";
 import { QueryResult, useQuery } from "./query.js";
 import { RelayLink } from "./route.js";
 
@@ -19,7 +19,7 @@ export function LinkPanel({ selection }: { selection: Record<string, string | un
             rows={links.map((link) => ({
               key: `${link.from} ${link.to}`,
               cells: [
-                <Badge state={link.state} />,
+                <Badge state={link.state === "up" && isLossy(link) ? "lossy" : link.state} />,
                 <RelayLink name={link.from} />,
                 <RelayLink name={link.to} />,
                 link.responsive ? `${link.rtt_ms.toFixed(1)} ms` : "unknown",
