@@ -90,3 +90,24 @@ each receiver and the gateways' `schedstat` while taking CPUs away (measured).
 The gateways got less CPU time than they needed, shed video as designed, and recovered. So the test was at fault, twice: the browsers competed with the nodes at equal
 priority, and a failover restarted the counters, which gave negative rates. The browsers now have a niceness of 10, the rates add up each second, and two of
 the twelve are Firefox. The limits are the same. Three runs at a load average of 38 had 8.5, 9.6 and 9.9 frames/s on the worst flow.
+
+## When the room moves
+
+The manual says only what an application sees. These were the conditions before release 0.6.0.
+
+| Observation | Action |
+|---|---|
+| The gateway closes the WebSocket, or drains | Move to the standby. |
+| The gateway has reached nobody for 2 s, and lacks a relay or a directory majority | `reconnecting` and the `error` `isolated`. Move to another site. If that is isolated too, wait 1 to 30 s before each further move, and stay in the call. |
+| The gateway lacks a relay or a directory majority, and the room is alone or hears only some members, all of them browsers | Probe the other gateways, and move only to one that reaches both. A member that is heard but does not answer for 3 s counts as missing. |
+| The same, but all members hear each other | Stay, since some may reach no other gateway. Read the saved roster through another gateway, and move once it has changed. |
+| The gateway has lost its relays or is slow, and the standby's is healthy | Move to the standby. [Return](gateway.md#placement) later, as after any move. |
+| A gateway is [full](gateway.md#admission) | Try the others, and that one again at its retry time. `connect` also tries those that it names, and fails with `gateway_full` after 30 s. |
+| In Firefox, 400 tracks have ended on one connection | Move to a new connection to the same gateway, because Firefox retains them. |
+| Two gateways of a machine or site have failed | Prefer the others for 60 s. |
+| No datagram for 400 ms while the standby's arrive; 800 ms if the WebSocket's heartbeats continue | Move to the standby. |
+| Nothing has reached the gateway for 500 ms, its heartbeats have stalled, and the standby answers | Move to the standby. |
+| Both are silent, or the gateway keeps reporting that no datagram reaches it | Open a new connection, which finds a new network or TCP, or after 0.2 s another site. Move if it connects before the old one recovers. |
+| No media for 1 s, or in the first 4 s | `reconnecting`, and after 60 s `disconnected`. |
+| Only the WebSocket is silent | Wait for up to 15 s. |
+| The membership has ended while the page was suspended or offline for over a minute | `disconnected` with `expired`. `connect` joins again. |
