@@ -1,4 +1,4 @@
-// A gateway's verdicts, events and traces on its admin address (docs/monitoring.md).
+// A gateway's verdicts, events and traces on its admin address (docs/monitoring-api.md).
 #pragma once
 
 #include "admin/admin_server.h"

@@ -1,4 +1,4 @@
-// Views of a Fleet for the HTTP API (docs/monitoring.md).
+// Views of a Fleet for the HTTP API (docs/monitoring-api.md).
 #pragma once
 
 #include "admin/metrics_writer.h"

@@ -54,7 +54,7 @@ struct RelayAccess {
   };
 };
 
-// Starts the relay's HTTP API (docs/monitoring.md). Destroy it before the threads stop.
+// Starts the relay's HTTP API (docs/monitoring-api.md). Destroy it before the threads stop.
 std::unique_ptr<admin::AdminServer> start_relay_api(const SocketAddress& address,
                                                     std::vector<std::string> tokens,
                                                     RelayAccess access);

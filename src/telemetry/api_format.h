@@ -34,7 +34,7 @@ nlohmann::json format_attachments(const std::vector<AttachmentState>& attachment
 // Returns the link between `gateway` and the relay of `home_link`, in the same direction.
 nlohmann::json make_gateway_link(const nlohmann::json& home_link, const std::string& gateway);
 
-// Writes snapshots in the JSON shapes of docs/monitoring.md.
+// Writes snapshots in the JSON shapes of docs/monitoring-api.md.
 class ApiFormat {
  public:
   // `now` and `wall_time` are the same moment on the two clocks. With `gateway_name`, that gateway

@@ -1,4 +1,5 @@
-// What a receiver tells its primary relay about the packets that it missed (docs/monitoring.md).
+// What a receiver tells its primary relay about the packets that it missed
+// (docs/monitoring-api.md).
 //
 // A report is complete in itself, and nothing adds two reports. So it can be lost, repeated or sent
 // to another relay.

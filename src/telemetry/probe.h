@@ -1,4 +1,4 @@
-// The payload of a media record with the probe flag (docs/monitoring.md).
+// The payload of a media record with the probe flag (docs/monitoring-api.md).
 //
 // A client's probe has the class, track and receiver list of the track's media. Its payload is
 // empty or a ClientFailover. Each relay appends one block, and the egress relay keeps the result.

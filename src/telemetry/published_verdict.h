@@ -8,7 +8,7 @@
 
 namespace listcast::telemetry {
 
-// What an event of the operator API names (docs/monitoring.md).
+// What an event of the operator API names (docs/monitoring-api.md).
 struct PublishedHop {
   HopType hop_type = HopType::kRelay;
   // The relay itself, the receiving end of a relay link, or the relay of a home link.

@@ -1,4 +1,4 @@
-// The responses of the monitor's HTTP API (docs/monitoring.md), as far as the dashboard reads them.
+// The responses of the monitor's HTTP API (docs/monitoring-api.md), as far as the dashboard reads them.
 
 export interface LossCount {
   sent: number;
