@@ -120,7 +120,8 @@ void ChangeNotifier::handle_client_close(const ClientSession& client) {
 
 void ChangeNotifier::handle_timeout() {
   while (auto check = first_checks_.pop_due(context_.now)) run_check(std::move(*check));
-  while (check_limiter_.get_tokens(context_.now) >= 1) {
+  while (context_.now >= context_.get_shedding_end() &&
+         check_limiter_.get_tokens(context_.now) >= 1) {
     std::optional<DeliveryCheck> check = limited_checks_.pop_due(context_.now);
     if (!check) break;
     check_limiter_.consume(context_.now, 1);
@@ -129,9 +130,9 @@ void ChangeNotifier::handle_timeout() {
 }
 
 TimePoint ChangeNotifier::get_next_deadline() const {
-  return std::min(
-      first_checks_.get_next_deadline(),
-      std::max(limited_checks_.get_next_deadline(), check_limiter_.get_available_time(1)));
+  return std::min(first_checks_.get_next_deadline(),
+                  std::max({limited_checks_.get_next_deadline(),
+                            check_limiter_.get_available_time(1), context_.get_shedding_end()}));
 }
 
 void ChangeNotifier::run_check(DeliveryCheck check) {
@@ -199,7 +200,8 @@ std::vector<const proto::MemberSecret*> ChangeNotifier::list_uninformed_members(
 
 void ChangeNotifier::notify_unless_watching(const std::string& call_name, const Register& entry,
                                             const proto::MemberSecret& member) {
-  if (std::ranges::count(watches_.get_watchers(call_name), member.incarnation(),
+  if (context_.now >= context_.get_shedding_end() &&
+      std::ranges::count(watches_.get_watchers(call_name), member.incarnation(),
                          &ClientSession::incarnation) == 0) {
     request_reconnection(sink_, entry, member);
   }

@@ -23,9 +23,6 @@ constexpr Duration kJoinRefusalAfterPause = 1s;
 constexpr Duration kAuthorizationTimeout = 10s;
 constexpr uint32_t kRetryAfterMilliseconds = 250;
 constexpr size_t kMaxPendingRequestCount = 128;
-// A node that is behind its socket drops handshakes, which cost as much as ten polls, before the
-// delay makes its established clients retransmit.
-constexpr Duration kMaxHandshakeQueueDelay = 100ms;
 // By then the client has repeated any request, so an answer would only prolong the backlog.
 constexpr Duration kMaxQueueDelay = 1500ms;
 // Keeps a flood of invalid handshakes from costing a send each.
@@ -94,6 +91,7 @@ void ClientService::handle_pause() {
 
 void ClientService::handle_datagram(const SocketAddress& source, MutableBytes datagram,
                                     Duration queue_delay) {
+  context_.client_read_time = context_.now;
   context_.client_queue_delay = queue_delay;
   if (expiry_.handle_relay_datagram(datagram)) return;
   const bool is_handshake = !datagram.empty() && link::get_datagram_type(datagram[0]) ==

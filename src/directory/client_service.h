@@ -36,6 +36,9 @@ class ClientService final : private link::EndpointHandler {
   };
 
   std::optional<Key> find_handshake_key(TimePoint now, ByteView credential) override;
+  bool invites_handshakes(TimePoint now) const override {
+    return now >= context_.get_shedding_end();
+  }
   void handle_established(TimePoint now, link::Session& session) override;
   void handle_record(TimePoint now, link::Session& session, uint8_t type, ByteView record) override;
   void handle_closed(TimePoint now, link::Session& session) override;

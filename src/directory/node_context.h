@@ -19,6 +19,13 @@ struct NodeContext {
   RevocationClock get_revocation_clock() const {
     return {get_wall_time(), options.cluster->directory.max_token_lifetime};
   }
+  // Until then this node drops handshakes, and so asks no client for one. Asking would take the
+  // time that the waiting handshakes need (journal/bug-reconnection-collapse.md).
+  TimePoint get_shedding_end() const { return client_loss_time + kMaxHandshakeQueueDelay; }
+  // Returns how long an answer that a client has sent may still wait in the socket.
+  Duration get_client_backlog() const {
+    return now < client_read_time + kMaxHandshakeQueueDelay ? client_queue_delay : 0s;
+  }
   // Returns null unless this node holds a replica of the shard.
   Shard* find_shard(uint32_t index) {
     return index < shard_table.size() && shard_table[index]->is_local() ? shard_table[index]
@@ -37,7 +44,8 @@ struct NodeContext {
   // The time of the Replica call that is running.
   TimePoint now;
   ClusterClock clock;
-  // How long the latest client datagram had waited in the socket.
+  // When the latest client datagram was read, and how long it had waited in the socket.
+  TimePoint client_read_time = TimePoint::min();
   Duration client_queue_delay{};
   // When this node last dropped client datagrams for lack of capacity.
   TimePoint client_loss_time = TimePoint::min();

@@ -24,6 +24,10 @@ inline constexpr Duration kMaxMessageDelay = kRetransmissionMargin / 2;
 // whose write takes longer is stalled.
 inline constexpr Duration kProcessingTimeout = 2s;
 
+// A node that is behind its socket drops handshakes, which cost as much as ten polls, before the
+// delay makes its established clients retransmit.
+inline constexpr Duration kMaxHandshakeQueueDelay = 100ms;
+
 // The timers of one kind that run between two reads of the sockets.
 inline constexpr double kMaxTimerBurst = 256;
 

@@ -21,9 +21,6 @@ constexpr uint8_t kEarlyPushCount = 2;
 // Limits the pushes that timers cause to about half a core, which repeats those of 50,000 clients
 // that are cut off in time.
 constexpr double kMaxTimedPushesPerSecond = 40'000;
-// A push counts this many times while the node is behind its socket. Otherwise late
-// acknowledgements cause repetitions, which delay the acknowledgements further.
-constexpr double kBackloggedPushCost = 5;
 // A commit follows its accept within one round trip, and a resend within another. After that the
 // proposer is presumed dead.
 constexpr Duration kRepairDelay = 900ms;
@@ -268,10 +265,13 @@ void WatchService::announce_ticket_keys() {
   }
 }
 
+// A push is late only once the socket has been read up to its timeout. Otherwise waiting
+// acknowledgements would cause repetitions, which delay the acknowledgements further.
 void WatchService::handle_timeout() {
   for (TimerQueue<uint64_t>& timers : push_timers_) {
     while (push_limiter_.get_tokens(context_.now) >= 1) {
-      const std::optional<uint64_t> client_id = timers.pop_due(context_.now);
+      const std::optional<uint64_t> client_id =
+          timers.pop_due(context_.now - context_.get_client_backlog());
       if (!client_id) break;
       repeat_push(*client_id);
     }
@@ -280,8 +280,14 @@ void WatchService::handle_timeout() {
 }
 
 TimePoint WatchService::get_next_deadline() const {
-  const TimePoint push_time =
+  TimePoint push_time =
       std::min(push_timers_[0].get_next_deadline(), push_timers_[1].get_next_deadline());
+  if (push_time != kNever) {
+    // The backlog counts only while datagrams keep arriving.
+    const TimePoint backlog_end = context_.client_read_time + kMaxHandshakeQueueDelay;
+    push_time =
+        std::max(push_time, std::min(push_time + context_.get_client_backlog(), backlog_end));
+  }
   return std::min(std::max(push_time, push_limiter_.get_available_time(1)),
                   repair_timers_.get_next_deadline());
 }
@@ -334,8 +340,7 @@ void WatchService::repeat_push(uint64_t client_id) {
   const Register* entry = client.shard->find_register(client.call_name);
   // This goes on until the session ends, because a client that is cut off may poll only rarely.
   if (entry != nullptr && entry->get_committed_version() > client.roster_version) {
-    push_limiter_.consume(context_.now,
-                          context_.client_queue_delay > kPushMargin / 2 ? kBackloggedPushCost : 1);
+    push_limiter_.consume(context_.now, 1);
     push_commit(client, *entry->commit, false);
   } else if (client.needs_ticket_keys) {
     push_limiter_.consume(context_.now, 1);

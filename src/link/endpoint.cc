@@ -182,7 +182,8 @@ void Endpoint::dispatch_data(TimePoint now, const SocketAddress& source, Mutable
   if (session == nullptr || session->state_ == Session::State::kConnecting) {
     // A ping has the id 0, and is no error.
     statistics_.unknown_session_count += id != 0;
-    if (session == nullptr && options_.max_session_count > 0 && reset_limiter_.try_consume(now))
+    if (session == nullptr && options_.max_session_count > 0 && handler_.invites_handshakes(now) &&
+        reset_limiter_.try_consume(now))
       send_reset(source, id);
   } else if (get_datagram_type(datagram[0]) == DatagramType::kData) {
     session->handle_data(now, source, datagram);

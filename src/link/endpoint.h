@@ -29,6 +29,10 @@ class EndpointHandler {
     return std::nullopt;
   }
 
+  // Responder side: whether a peer whose session is unknown should get a reset, to which it answers
+  // with a handshake. Without one, it repeats its datagram.
+  virtual bool invites_handshakes(TimePoint /*now*/) const { return true; }
+
   // `datagram` is not of this link version. Returns the reply to its source, or nothing to count it
   // as unsupported.
   virtual Bytes answer_foreign_datagram(TimePoint /*now*/, ByteView /*datagram*/) { return {}; }

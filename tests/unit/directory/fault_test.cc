@@ -745,6 +745,53 @@ TEST_F(FaultTest, BackloggedReplicaDropsHandshakesAndServesItsClients) {
   EXPECT_EQ(get_status(get_node(0)).counters.acknowledged_change_count, 2);
 }
 
+class BackloggedReplicaTest : public FaultTest {
+ protected:
+  // For `duration`, the replica reads a handshake every 10 ms that has waited for `queue_delay`.
+  void run_with_backlog(TestNode& node, Duration duration, Duration queue_delay) {
+    Bytes handshake(64, link::encode_first_byte(link::Channel::kDirectory,
+                                                link::DatagramType::kHandshakeRequest));
+    for (const TimePoint end = network.now + duration; network.now < end; run_for(10ms)) {
+      node.replica->handle_client_datagram(network.now, SocketAddress::from_ipv4(1, 1), handshake,
+                                           queue_delay);
+    }
+  }
+};
+
+TEST_F(BackloggedReplicaTest, AsksNoClientForAHandshakeUntilItHasCaughtUp) {
+  start_cluster();
+  TestClient& alice = join("alice");
+  const size_t index = get_node(0);
+  TestNode& node = nodes[index];
+  kill_node(index);
+  start_node(index);
+  // Its restart calls for reconnect requests, and the member's polls for resets.
+  const size_t sent_count = node.client_port->datagram_count;
+  run_with_backlog(node, 100ms, 120ms);
+  alice.core->set_source_filter(network.now, {.identities = {"bob"}});
+  run_with_backlog(node, 20s, 120ms);
+  EXPECT_EQ(node.client_port->datagram_count, sent_count);
+  EXPECT_TRUE(wait_until([&] { return get_status(index).client_session_count == 1; }, 6min));
+}
+
+TEST_F(BackloggedReplicaTest, RepeatsNoPushWhoseAcknowledgementMayWaitInItsSocket) {
+  start_cluster();
+  TestClient& alice = join("alice");
+  TestClient& bob = join("bob");
+  run_for(2s);
+  TestNode& node = nodes[get_node(0)];
+  const auto count_pushes = [&] { return get_status(get_node(0)).counters.pushed_roster_count; };
+  const uint64_t start_count = count_pushes();
+  alice.port->is_stopped = true;
+  leave(bob);
+  const uint64_t first_count = count_pushes();
+  ASSERT_GT(first_count, start_count);
+  run_with_backlog(node, 1s, 1200ms);
+  EXPECT_EQ(count_pushes(), first_count);
+  run_for(200ms);
+  EXPECT_GT(count_pushes(), first_count);
+}
+
 TEST_F(FaultTest, HandshakesAboveTheLimitAreCounted) {
   start_cluster();
   std::optional<Datagram> handshake;
