@@ -66,6 +66,7 @@ bool GatewayCore::handle_browser_datagram(TimePoint now, const IceRoute& route, 
                                           Duration read_delay) {
   resources_->max_read_delay = std::max(resources_->max_read_delay, read_delay);
   resources_->health.note_read_delay(read_delay);
+  resources_->video.note_read_delay(read_delay);
   return resources_->ice.handle_datagram(now, now - read_delay, route, datagram);
 }
 
@@ -99,6 +100,10 @@ bool GatewayCore::run_round_step(TimePoint now) {
   return true;
 }
 
+bool GatewayCore::is_between_calls() const {
+  return !resources_->timers.has_ready_timer() && resources_->input_timers.has_ready_timer();
+}
+
 TimePoint GatewayCore::get_next_deadline() const {
   if (resources_->video.has_waiting_video()) return {};
   return std::min({load_time_, resources_->timers.get_next_deadline(),
@@ -117,6 +122,10 @@ void GatewayCore::measure_load(TimePoint now) {
                                           resources.counters.sent_packet_count,
                           .video_packet_count = resources.video.get_served_count()});
   resources.video.update_layers(now, load_meter_.get_load());
+  if (times.cpu_time > 0ns) {
+    resources.hold_duration =
+        select_hold_duration(load_meter_.get_load(), resources.video.is_shedding());
+  }
   Admission::State state{.load = load_meter_.get_load(),
                          .limited_member_count = resources.video.count_limited_receivers(),
                          .peer_count = standby_peer_count_};

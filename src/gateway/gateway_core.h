@@ -70,6 +70,9 @@ class GatewayCore {
   // time until that returns false. The previous round has taken `previous_duration` of work.
   void start_round(TimePoint now, Duration previous_duration);
   bool run_round_step(TimePoint now);
+  // Whether the next step handles a call's held input. Datagrams that are passed now are part of
+  // it.
+  bool is_between_calls() const;
   TimePoint get_next_deadline() const;
 
   void set_config(TimePoint now, std::shared_ptr<const GatewayConfig> config);

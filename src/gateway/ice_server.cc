@@ -84,7 +84,7 @@ bool IceServer::handle_datagram(TimePoint now, TimePoint arrival_time, const Ice
   Session& session = *entry->second;
   const std::shared_ptr<InputQueue> queue = session.input_queue_.lock();
   if (queue && !webrtc::is_dtls(datagram)) {
-    queue->add_datagram(now, arrival_time, route, datagram);
+    queue->add_datagram(arrival_time, route, datagram);
   } else {
     session.handle_datagram(now, arrival_time, route, datagram);
   }

@@ -43,26 +43,35 @@ class DatagramList {
   Bytes bytes_;
 };
 
+// Returns how long a thread with `load` holds a call's input. Delay is spent only where it saves
+// processor time that is needed (journal/gateway-input-hold.md).
+Duration select_hold_duration(const Load& load, bool is_shedding);
+
 // Holds the media of one call's browsers briefly. The call is then handled in one pass, while its
-// state is in the cache, and its output forms batches (journal/gateway-input-hold.md). Sans-I/O.
+// state is in the cache, and its output forms batches. Sans-I/O.
 class InputQueue {
  public:
   using Handler = std::function<void(TimePoint now, TimePoint arrival_time, const IceRoute& route,
                                      ByteView datagram)>;
 
-  static constexpr Duration kMaxHoldDuration = 4ms;
-
-  // `timers` outlives the queue. `handle_datagram` must not use or destroy it.
-  InputQueue(TimerQueue& timers, Handler handle_datagram)
-      : handle_datagram_(std::move(handle_datagram)),
+  // Both references outlive the queue. `handle_datagram` must not use or destroy it.
+  InputQueue(TimerQueue& timers, const Duration& hold_duration, Handler handle_datagram)
+      : hold_duration_(hold_duration),
+        handle_datagram_(std::move(handle_datagram)),
         timer_(timers, std::bind_front(&InputQueue::handle_timeout, this)) {}
 
-  void add_datagram(TimePoint now, TimePoint arrival_time, const IceRoute& route,
-                    ByteView datagram);
+  // Packets for other gateways and SDK clients form batches at their relays instead.
+  void set_has_local_receivers(bool has_local_receivers) {
+    has_local_receivers_ = has_local_receivers;
+  }
+  // The datagram waits at least for the next round.
+  void add_datagram(TimePoint arrival_time, const IceRoute& route, ByteView datagram);
 
  private:
   TimePoint handle_timeout(TimePoint now);
 
+  const Duration& hold_duration_;
+  bool has_local_receivers_ = false;
   const Handler handle_datagram_;
   DatagramList datagrams_;
   TimerQueue::Timer timer_;

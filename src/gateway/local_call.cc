@@ -71,10 +71,12 @@ MemberClient::MemberClient(CoreResources& resources, const std::string& token, u
       member(core, token, connection, local_tracks, resources.video, resources.source_packets,
              handler) {
   call_->clients_.push_back(this);
+  call_->input_queue_.set_has_local_receivers(call_->clients_.size() > 1);
 }
 
 MemberClient::~MemberClient() {
   std::erase(call_->clients_, this);
+  call_->input_queue_.set_has_local_receivers(call_->clients_.size() > 1);
   // The relays have to learn of the departure.
   call_->timer_.wake();
 }

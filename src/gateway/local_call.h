@@ -45,7 +45,7 @@ class LocalCall {
   const std::unique_ptr<ClusterPort> port_;
   const std::shared_ptr<client::SharedPort> shared_port_;
   TimerQueue::Timer timer_;
-  InputQueue input_queue_{resources_.input_timers,
+  InputQueue input_queue_{resources_.input_timers, resources_.hold_duration,
                           std::bind_front(&IceServer::handle_held_datagram, &resources_.ice)};
 };
 

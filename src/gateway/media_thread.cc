@@ -12,8 +12,13 @@ namespace {
 // Datagrams gather between rounds, so that a frame is read and sent on as one batch, and their
 // senders wake no thread (journal/gateway-cost.md). Half of the burst of a browser's pacer.
 constexpr Duration kMinRoundInterval = 1ms;
+// Of the browsers' socket, within a round.
+constexpr Duration kMinReadInterval = 500us;
 constexpr Duration kStatusInterval = 100ms;
-// As much as a socket's receive buffer.
+// Holds what the browsers of a full core send in 400 ms. An overflow costs retransmissions, and
+// often keyframes, just when the thread is behind.
+constexpr int kBrowserBufferSize = 16 * 1024 * 1024;
+// As much as a usual socket's receive buffer.
 constexpr size_t kMaxWaitingTransferSize = io::UdpSocketOptions{}.buffer_size;
 
 }  // namespace
@@ -58,7 +63,8 @@ MediaThread::MediaThread(MediaThreadPool& pool, size_t index, const CoreOptions&
       worker_(std::bind_front(&io::EventLoop::post, &loop_)),
       alternative_addresses_(list_alternative_addresses(options.config->node.media_address)),
       socket_(options.config->node.media_address.get_listen_address(),
-              {.records_arrival_time = true,
+              {.buffer_size = kBrowserBufferSize,
+               .records_arrival_time = true,
                .advertised_address = options.config->node.media_address.advertised,
                .sharing = sharing}),
       tcp_connections_(
@@ -115,9 +121,23 @@ void MediaThread::run_round() {
   const bool is_behind = previous_duration > VideoScheduler::kMaxRoundDuration;
   if (std::exchange(is_behind_, is_behind) != is_behind) worker_.set_media_behind(is_behind);
   core_->start_round(now, previous_duration);
-  while (core_->run_round_step(io::read_clock())) {
-  }
+  run_round_steps(now);
   if (now >= status_time_) update_status();
+}
+
+// What arrives for a call before its turn leaves in that turn. Otherwise a packet would wait for
+// two rounds. The socket's buffer bounds the input of an overloaded thread.
+void MediaThread::run_round_steps(TimePoint start_time) {
+  TimePoint read_time = start_time;
+  for (TimePoint now = start_time; core_->run_round_step(now);) {
+    now = io::read_clock();
+    if (now < read_time + kMinReadInterval || !core_->is_between_calls() ||
+        now > start_time + VideoScheduler::kMaxRoundDuration) {
+      continue;
+    }
+    read_socket();
+    now = read_time = io::read_clock();
+  }
 }
 
 // Each session also has a socket of its own, so this one gets a read for each. What arrives

@@ -64,6 +64,7 @@ class MediaThread final : private Host {
   void handle_finished_session(uint64_t session_id) override;
 
   void run_round();
+  void run_round_steps(TimePoint start_time);
   void read_socket();
   // Thread-safe.
   void post_transfer(DatagramList transfer);

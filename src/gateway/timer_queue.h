@@ -55,9 +55,13 @@ class TimerQueue {
     void advance_deadline(TimePoint now, TimePoint deadline) {
       if (deadline <= now) {
         wake();
-      } else if (deadline < (*handle_).deadline) {
-        set_deadline(deadline);
+      } else {
+        schedule_round(deadline);
       }
+    }
+    // The same, but never in the round in progress.
+    void schedule_round(TimePoint deadline) {
+      if (deadline < (*handle_).deadline) set_deadline(deadline);
     }
 
    private:
@@ -74,6 +78,7 @@ class TimerQueue {
   void start_round(TimePoint now);
   // Runs the timer that was woken first. Returns false if there is none, which ends the round.
   bool run_next_timer(TimePoint now);
+  bool has_ready_timer() const { return !ready_timers_.empty(); }
   TimePoint get_next_deadline() const;
 
  private:

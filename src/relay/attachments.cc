@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "cluster/key_roles.h"
+#include "relay/hold_policy.h"
 #include "relay/media_transport.h"
 #include "telemetry/gateway_credential.h"
 
@@ -76,6 +77,7 @@ bool Attachments::handle_uplink_media(TimePoint now, Attachment& attachment, uin
   wire::MediaHeader& header = media->header;
   header.call = attachment.hop.call;
   if (!attachment.sharing) header.sender = attachment.hop.member;
+  if (attachment.sharing) header.held_time = get_gateway_held_time(attachment.members.size());
   // The record can overtake the list that adds its sender, or follow the one that removes it.
   Member* sender = attachment.find_member(header.sender);
   if (sender == nullptr) {

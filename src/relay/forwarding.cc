@@ -202,8 +202,8 @@ void RelayCore::send_local_copies(TimePoint now, const PacketRun& run,
 // A gateway is the last Xcast hop, so its session gets one copy with the remaining list.
 void RelayCore::send_shared_copies(TimePoint now, const PacketRun& run, SharedDownlinks& downlinks,
                                    link::SendOptions options, bool is_flood) {
-  // The gateway holds each browser's packets, and a second hold would only add delay.
-  if (!run.is_drop_notice && !scheduler_.is_shedding()) options.deadline = now;
+  if (!run.is_drop_notice && !scheduler_.is_shedding() && !is_flood)
+    options.deadline = hold_policy_.get_gateway_deadline(run.arrival_time, run.header.held_time);
   for (Downlink* first : downlinks) {
     if (first == nullptr) continue;
     wire::ReceiverList receivers;

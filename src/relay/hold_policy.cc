@@ -46,6 +46,11 @@ Duration HoldPolicy::get_tick() const {
   return max_hold_time_ / (utilization_ > kBusyUtilization ? kBusyTickCount : kTickCount);
 }
 
+TimePoint HoldPolicy::get_gateway_deadline(TimePoint arrival_time, Duration held_time) const {
+  return arrival_time + max_hold_time_ - held_time - kGatewayRoundTime -
+         (is_holding_ ? margin_ : get_host_tick());
+}
+
 // The deadlines of an interval between two rounds are spread evenly over it. Those that lie more
 // than the margin before its end are late, and the margin follows their share.
 void HoldPolicy::begin_round(TimePoint now) {

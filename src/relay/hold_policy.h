@@ -4,6 +4,15 @@
 
 namespace listcast::relay {
 
+// A gateway reads its sockets this often.
+inline constexpr Duration kGatewayRoundTime = 1ms;
+
+// Returns how long a sender's gateway with `member_count` members of the call may have held a
+// packet. It holds packets only for its own receivers (journal/gateway-input-hold.md).
+inline Duration get_gateway_held_time(size_t member_count) {
+  return kGatewayRoundTime + (member_count > 1 ? 6ms : 0ms);
+}
+
 // Decides how long a core holds packets in order to send them in batches
 // (journal/deadline-scheduling.md). Delay is spent only when it saves much CPU: none while the
 // thread is lightly used, and the whole budget well before it or its host is saturated.
@@ -26,6 +35,9 @@ class HoldPolicy {
   TimePoint get_downlink_deadline(TimePoint arrival_time, Duration held_time) const {
     return is_holding_ ? arrival_time + max_hold_time_ - held_time - margin_ : arrival_time;
   }
+  // The same for a gateway's shared session. Each batch costs the gateway a read and a send per
+  // browser, so it is held whatever the relay's own load (journal/gateway-input-hold.md).
+  TimePoint get_gateway_deadline(TimePoint arrival_time, Duration held_time) const;
 
  private:
   Duration get_host_tick() const;

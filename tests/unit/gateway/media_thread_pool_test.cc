@@ -46,7 +46,7 @@ TEST_F(MediaThreadPoolTest, CountsOverflowsButNotWrongChecksums) {
 
   io::UdpSocket sender(address.with_port(0));
   const auto fill_buffer = [&] {
-    for (int index = 0; index < 200; ++index) sender.send_datagram(address, Bytes(60'000));
+    for (int index = 0; index < 800; ++index) sender.send_datagram(address, Bytes(60'000));
   };
   EXPECT_GT(count_overflows(fill_buffer), 0);
 }

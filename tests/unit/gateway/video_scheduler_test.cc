@@ -4,6 +4,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <deque>
 
 namespace listcast::gateway {
@@ -123,7 +124,8 @@ class VideoSchedulerTest : public ::testing::TestWithParam<int> {
     uint64_t& sequence = browser.sequences[layer];
     if (frame_count_ % 7 == 0)
       browser.registration.push_gap(now_, layer, {.track_id = layer, .first_sequence = sequence++});
-    for (size_t index = 0; index < get_frame_size(layer); ++index, ++sequence) {
+    const size_t size = get_frame_size(layer) * (frame_time_ < keyframe_end_time_ ? 8 : 1);
+    for (size_t index = 0; index < size; ++index, ++sequence) {
       const std::array<uint8_t, 1> payload{static_cast<uint8_t>(sequence)};
       work_ += from_seconds(kReceptionShare * to_seconds(packet_cost_));
       const rtp::SourcePacket packet({.track_id = layer, .sequence = sequence, .payload = payload});
@@ -150,6 +152,8 @@ class VideoSchedulerTest : public ::testing::TestWithParam<int> {
   TimePoint read_time_ = now_;
   TimePoint frame_time_ = now_;
   TimePoint update_time_;
+  // Earlier frames are keyframes.
+  TimePoint keyframe_end_time_;
   size_t frame_count_ = 0;
 };
 
@@ -161,6 +165,24 @@ TEST_P(VideoSchedulerTest, OverloadKeepsDelayLowAndMostOfTheThroughput) {
     EXPECT_GT(result.utilization, 0.7) << load;
     run_for(2s, 0.3);
     EXPECT_FALSE(scheduler_.is_shedding()) << load;
+  }
+}
+
+TEST_P(VideoSchedulerTest, OverloadShedsInProportionFromItsStart) {
+  for (const double load : {1.05, 1.2, 1.4}) {
+    run_for(3s, 0.5);
+    // Until the senders follow, shedding saves only a part of a video's cost.
+    const double excess_share =
+        (load - 1) / (load * (1 - get_audio_share()) * (1 - kReceptionShare));
+    EXPECT_LE(run_for(10s, load).max_limited_count, (excess_share + 0.12) * kBrowserCount) << load;
+  }
+}
+
+TEST_P(VideoSchedulerTest, SimultaneousKeyframesNearCapacityLimitNothing) {
+  for (Duration phase = 0ms; phase < 100ms; phase += 20ms) {
+    run_for(2s + phase, 0.85);
+    keyframe_end_time_ = frame_time_ + kFrameInterval;
+    EXPECT_EQ(run_for(3s, 0.85).max_limited_count, 0) << to_milliseconds(phase) << " ms";
   }
 }
 

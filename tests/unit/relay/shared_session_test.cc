@@ -51,8 +51,11 @@ class TestGateway final : private link::EndpointHandler {
   }
 
   void send_audio(uint32_t sender, const TestClient& receiver, size_t size = 100) const {
+    send_audio(sender, receiver.entry, size);
+  }
+  void send_audio(uint32_t sender, const wire::Receiver& receiver, size_t size = 100) const {
     wire::MediaHeader header{.media_class = wire::MediaClass::kAudio, .sender = MemberId{sender}};
-    header.receivers.push_back(receiver.entry);
+    header.receivers.push_back(receiver);
     wire::MediaHeaderBuffer buffer;
     session->send_record(network_.now, wire::kSharedMediaRecord,
                          wire::encode_media_header(wire::kSharedMediaRecord, header, buffer),
@@ -250,17 +253,25 @@ TEST_F(SharedSessionTest, MembersMoveToAnotherThreadWithTheirSession) {
   EXPECT_EQ(get_relay(1).get_core(1).get_attachment_count(), 3);
 }
 
-TEST_F(SharedSessionTest, LoadedRelayHoldsNothingForAGateway) {
-  TestClient& sender = add_client(1);
-  TestClient& receiver = add_client(1);
-  TestGateway& gateway = add_gateway({10});
+TEST_F(SharedSessionTest, RelayHoldsForAGatewayOnlyWhatNoGatewayHasHeld) {
+  const TestGateway& single_sender = add_gateway({10});
+  const TestGateway& holding_sender = add_gateway({11, 12});
+  TestGateway& receiver = add_gateway({13});
+  const auto measure_hold = [&](const TestGateway& gateway, uint32_t sender) {
+    const TimePoint send_time = network.now;
+    gateway.send_audio(sender, {MemberId{13}, kRelay, kNoRelay});
+    network.run_for(2 * network.delay + 10ms);
+    return std::exchange(receiver.deliveries, {}).at(0).time - send_time - 2 * network.delay;
+  };
+  // A session's first packet does not wait.
+  measure_hold(single_sender, 10);
+  const Duration budget = config.topology->get_config().relay.max_hold_time;
+  EXPECT_EQ(measure_hold(single_sender, 10), budget - 2 * kGatewayRoundTime);
+  EXPECT_EQ(measure_hold(holding_sender, 11), 0ns);
   for (int index = 0; index < 20; ++index)
     get_relay(1).core->set_load(network.now, {.thread_utilization = 0.5});
-  send_to_members(sender, {2, 10});
-  const TimePoint send_time = network.now;
-  send_to_members(sender, {2, 10});
-  EXPECT_EQ(gateway.deliveries.at(1).time, send_time + 2 * network.delay);
-  EXPECT_GT(receiver.deliveries.at(1).time, send_time + 2 * network.delay);
+  EXPECT_LE(measure_hold(single_sender, 10), budget - 2 * kGatewayRoundTime);
+  EXPECT_EQ(measure_hold(holding_sender, 11), 0ns);
 }
 
 TEST_F(SharedSessionTest, ArrivalTimesAreSentOnlyOnRequest) {

@@ -1,0 +1,72 @@
+#include "gateway/input_queue.h"
+
+#include <gtest/gtest.h>
+
+namespace listcast::gateway {
+namespace {
+
+constexpr std::array<uint8_t, 2> kMedia{0x80, 96};
+constexpr std::array<uint8_t, 2> kNack{0x81, 205};
+
+class InputQueueTest : public ::testing::Test {
+ protected:
+  InputQueueTest() { queue_.set_has_local_receivers(true); }
+
+  // Returns how many datagrams the rest of the round has handled.
+  size_t finish_round(Duration time) {
+    while (timers_.run_next_timer(TimePoint(time))) {
+    }
+    return std::exchange(handled_count_, 0);
+  }
+  size_t run_round(Duration time) {
+    timers_.start_round(TimePoint(time));
+    return finish_round(time);
+  }
+
+  TimerQueue timers_;
+  const Duration hold_duration_ = 6ms;
+  size_t handled_count_ = 0;
+  InputQueue queue_{timers_, hold_duration_, [this](auto&&...) { ++handled_count_; }};
+};
+
+TEST_F(InputQueueTest, OldestDatagramSetsTheDeadlineOfAll) {
+  queue_.add_datagram(TimePoint(10ms), {}, kMedia);
+  queue_.add_datagram(TimePoint(14ms), {}, kMedia);
+  EXPECT_EQ(run_round(15ms), 0);
+  EXPECT_EQ(run_round(16ms), 2);
+}
+
+TEST_F(InputQueueTest, NackEndsTheHold) {
+  queue_.add_datagram(TimePoint(10ms), {}, kMedia);
+  queue_.add_datagram(TimePoint(11ms), {}, kNack);
+  EXPECT_EQ(run_round(11ms), 2);
+}
+
+TEST_F(InputQueueTest, CallWithoutLocalReceiversIsNotHeld) {
+  queue_.set_has_local_receivers(false);
+  queue_.add_datagram(TimePoint(10ms), {}, kMedia);
+  EXPECT_EQ(run_round(10ms), 1);
+}
+
+TEST_F(InputQueueTest, DatagramJoinsAPendingTurnButStartsNoneWithinARound) {
+  queue_.add_datagram(TimePoint(10ms), {}, kMedia);
+  timers_.start_round(TimePoint(16ms));
+  queue_.add_datagram(TimePoint(17ms), {}, kMedia);
+  EXPECT_EQ(finish_round(18ms), 2);
+  queue_.add_datagram(TimePoint(18ms), {}, kNack);
+  EXPECT_EQ(finish_round(19ms), 0);
+  EXPECT_EQ(run_round(19ms), 1);
+}
+
+TEST(HoldDurationTest, GrowsWithTheNeedForProcessorTime) {
+  const auto select_duration = [](double utilization, bool is_shedding) {
+    return select_hold_duration({.recent_utilization = {.total = utilization}}, is_shedding);
+  };
+  EXPECT_EQ(select_duration(0.04, false), 0ms);
+  EXPECT_EQ(select_duration(0.2, false), 6ms);
+  EXPECT_EQ(select_duration(1, false), 6ms);
+  EXPECT_EQ(select_duration(0.5, true), 16ms);
+}
+
+}  // namespace
+}  // namespace listcast::gateway
