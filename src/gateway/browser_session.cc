@@ -41,7 +41,11 @@ BrowserSession::BrowserSession(TimePoint open_time, CoreResources& resources,
       state_time_(open_time),
       challenge_time_(open_time),
       message_budget_(kMessagesPerSecond, kMaxMessageBurst),
-      media_(open_time, resources, *this) {
+      media_(open_time, resources, *this, ConnectionRole::kMain),
+      second_connection_(
+          signaling_->has_uplink_connection()
+              ? new MediaConnection(open_time, resources, *this, ConnectionRole::kUplink)
+              : nullptr) {
   signaling_->set_owner(*this);
   timer_.wake();
 }
@@ -85,6 +89,7 @@ void BrowserSession::close_session() {
   resources_.connections.cancel_reservation(*this);
   deferred_messages_.clear();
   media_.close();
+  uplink_.close();
   signaling_->get_websocket().close();
 }
 
@@ -98,19 +103,20 @@ void BrowserSession::handle_replacement(TimePoint now, bool is_same_incarnation)
 }
 
 void BrowserSession::handle_answer(TimePoint now, const AnswerEvent& answer) {
-  if (client_) media_.get_local_tracks().update_tracks(now, client_->core);
+  if (client_) uplink_.get_local_tracks().update_tracks(now, client_->core);
   send_event(answer);
 }
 
-void BrowserSession::handle_connected(TimePoint now) {
-  send_event(ConnectedEvent{});
+void BrowserSession::handle_connected(TimePoint now, const ConnectedEvent& event) {
+  send_event(event);
   reservation_.note_connection(now);
-  if (state_ == State::kActive) media_.set_request_class(RequestClass::kResumption);
+  if (state_ == State::kActive)
+    get_media_connection(event.role).set_request_class(RequestClass::kResumption);
 }
 
 bool BrowserSession::handle_media(TimePoint now, const std::string& mid, size_t layer,
                                   ByteView payload, PacketFlags flags) {
-  const LocalTracks& tracks = media_.get_local_tracks();
+  const LocalTracks& tracks = uplink_.get_local_tracks();
   const std::optional<uint8_t> track_id = tracks.find_track_id(mid, layer);
   if (!client_ || !track_id) return false;
   if (uplink_limiter_.admit_packet(now, tracks.is_video(*track_id), payload.size()))
@@ -125,7 +131,7 @@ void BrowserSession::handle_keyframe_request(TimePoint now, webrtc::SourceId tra
 }
 
 void BrowserSession::handle_layer_change(TimePoint now) {
-  if (client_) media_.get_local_tracks().update_tracks(now, client_->core);
+  if (client_) uplink_.get_local_tracks().update_tracks(now, client_->core);
 }
 
 void BrowserSession::handle_undecodable_video(webrtc::SourceId source, const std::string& cause) {
@@ -244,7 +250,7 @@ BrowserSample BrowserSession::take_sample(TimePoint now) {
       .member = telemetry::Hop::for_client(CallId{core.get_roster().call_id},
                                            MemberId{core.get_member_id().value_or(0)}),
       .address = ice.get_address(),
-      .uplink = connection.get_uplink_loss(),
+      .uplink = uplink_.get_peer_connection().get_uplink_loss(),
       .downlink = downlink.get_loss(),
       .sent_packet_count = downlink.get_sent_count(),
       .congestion_drop_count = downlink.get_drop_counts().congestion_count,
@@ -258,8 +264,11 @@ TimePoint BrowserSession::handle_timeout(TimePoint now) {
   run_guarded(now, [&] {
     if (has_failed_) return;
     if (now >= tick_time_) handle_tick();
+    if (state_ != State::kClosed && now >= signaling_->get_next_deadline())
+      signaling_->handle_timeout(now);
     if (client_) client_->handle_timeout(now);
     state_ == State::kClosed ? release_client() : media_.handle_timeout(now);
+    if (second_connection_ && state_ != State::kClosed) uplink_.handle_timeout(now);
   });
   // Only here can the client be destroyed, and with it the LocalCall that passes on its input.
   if (has_failed_) client_.reset();
@@ -268,7 +277,10 @@ TimePoint BrowserSession::handle_timeout(TimePoint now) {
     return kNever;
   }
   return std::min({tick_time_, client_ ? client_->member.get_next_deadline() : kNever,
-                   state_ == State::kClosed ? kNever : media_.get_next_deadline()});
+                   state_ == State::kClosed
+                       ? kNever
+                       : std::min({media_.get_next_deadline(), uplink_.get_next_deadline(),
+                                   signaling_->get_next_deadline()})});
 }
 
 void BrowserSession::handle_tick() {
@@ -289,7 +301,7 @@ void BrowserSession::handle_tick() {
     heartbeat_time_ = get_next_tick(now_, MediaConnection::kHeartbeatInterval);
     if (client_ && !is_backlogged()) {
       send_heartbeat();
-      if (const auto demand = media_.get_local_tracks().update_demand(now_, client_->core))
+      if (const auto demand = uplink_.get_local_tracks().update_demand(now_, client_->core))
         send_event(*demand);
     }
   }

@@ -94,10 +94,12 @@ class BrowserSession final : MediaConnection::Handler,
   void run_guarded(TimePoint now, absl::FunctionRef<void()> function) override;
   bool accepts_offers() const override { return is_authorized(); }
   void handle_answer(TimePoint now, const AnswerEvent& answer) override;
-  void handle_connected(TimePoint now) override;
-  void handle_transport_data(ByteView data) override { send_event(TransportDataEvent{data}); }
+  void handle_connected(TimePoint now, const ConnectedEvent& event) override;
+  void handle_transport_data(const TransportDataEvent& event) override { send_event(event); }
   client::ClientCore* find_core() override { return client_ ? &client_->core : nullptr; }
-  MediaConnection& get_media_connection() override { return media_; }
+  MediaConnection& get_media_connection(ConnectionRole role) override {
+    return role == ConnectionRole::kMain ? media_ : uplink_;
+  }
   WallTime get_wall_time() const override { return resources_.host.get_wall_time(); }
   bool handle_media(TimePoint now, const std::string& mid, size_t layer, ByteView payload,
                     PacketFlags flags) override;
@@ -167,6 +169,10 @@ class BrowserSession final : MediaConnection::Handler,
   // Whether run_guarded has caught an exception.
   bool has_failed_ = false;
   MediaConnection media_;
+  // Null unless the signaling has an uplink connection.
+  const std::unique_ptr<MediaConnection> second_connection_;
+  // The connection on which the browser publishes.
+  MediaConnection& uplink_ = second_connection_ ? *second_connection_ : media_;
   std::unique_ptr<MemberClient> client_;
   std::unique_ptr<ClusterProbe> probe_;
 };

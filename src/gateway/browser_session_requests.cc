@@ -120,9 +120,10 @@ bool BrowserSession::try_redirect_join(const JoinRequest& request) {
 
 void BrowserSession::create_client(const std::string& token, uint64_t join_order) {
   client_ = std::make_unique<MemberClient>(resources_, token, join_order,
-                                           media_.get_peer_connection(), media_.get_local_tracks(),
+                                           media_.get_peer_connection(), uplink_.get_local_tracks(),
                                            timer_, static_cast<CallMember::Handler&>(*this));
   media_.get_ice_session().set_input_queue(client_->get_input_queue());
+  uplink_.get_ice_session().set_input_queue(client_->get_input_queue());
 }
 
 // TCP also delivers the messages of a page that has been reloaded since. A message proves only that
@@ -201,7 +202,7 @@ void BrowserSession::add_to_admission_state(TimePoint now, Admission::State& sta
     state.undescribed_count += weight;
   } else {
     state.reserve_load(weight, client_->core.get_roster().members.size(),
-                       media_.get_peer_connection().receives_video());
+                       uplink_.get_peer_connection().receives_video());
   }
 }
 
@@ -239,12 +240,12 @@ void BrowserSession::resume_membership(const ResumeRequest& request, bool is_lea
   ++resources_.resumption_count;
   reservation_.start(now_);
   if (media_.get_peer_connection().is_connected()) reservation_.note_connection(now_);
-  media_.get_local_tracks().update_tracks(now_, client_->core);
+  uplink_.get_local_tracks().update_tracks(now_, client_->core);
 }
 
 void BrowserSession::handle_request(const OfferMessage& message) {
   require_state({State::kStandby, State::kActive});
-  media_.handle_offer(message);
+  get_media_connection(message.role).handle_offer(message);
 }
 
 void BrowserSession::handle_request(const AnswerAppliedRequest& /*request*/) {
@@ -254,8 +255,8 @@ void BrowserSession::handle_request(const AnswerAppliedRequest& /*request*/) {
 
 void BrowserSession::handle_request(const StateRequest& request) {
   require_state({State::kActive});
-  if (media_.get_local_tracks().set_muted_labels(now_, request.muted_labels))
-    media_.get_local_tracks().update_tracks(now_, client_->core);
+  if (uplink_.get_local_tracks().set_muted_labels(now_, request.muted_labels))
+    uplink_.get_local_tracks().update_tracks(now_, client_->core);
   client_->member.apply_state(now_, request);
 }
 
@@ -316,8 +317,9 @@ ResumptionRecord BrowserSession::admit_record(const std::string& text, bool is_s
     const auto refusal = state_ == State::kNew ? check_load(key, *request_class) : std::nullopt;
     if (refusal) throw SignalingError("gateway_full", refusal->reason);
     // A member's standby at its own gateway replaces a failed route.
-    media_.set_request_class(resources_.connections.has_member(key) ? RequestClass::kResumption
-                                                                    : *request_class);
+    if (resources_.connections.has_member(key)) request_class = RequestClass::kResumption;
+    media_.set_request_class(*request_class);
+    uplink_.set_request_class(*request_class);
   }
   resources_.connections.admit_connection(now_, *this, key, record.incarnation, is_leave);
   signaling_->get_websocket().mark_authorized();

@@ -247,7 +247,8 @@ void CallMember::report_quality() {
     }
   }
   std::vector<MemberQuality> members = quality_meter_.describe_members(
-      others, member_id_, connection_.get_uplink_loss(), connection_.get_downlink().get_loss());
+      others, member_id_, local_tracks_.get_connection().get_uplink_loss(),
+      connection_.get_downlink().get_loss());
   const ReachabilityMonitor::Status status = reachability_.get_status();
   if (status != kReachable)
     members.front().quality = status == kUnknown ? Quality::kUnknown : Quality::kLost;
@@ -260,7 +261,7 @@ void CallMember::report_quality() {
                             ? PartitionedEvent{core_.get_roster().version, others.size() + 1}
                             : PartitionedEvent{});
   }
-  connection_.announce_uplink_loss(quality_meter_.get_uplink_loss());
+  local_tracks_.get_connection().announce_uplink_loss(quality_meter_.get_uplink_loss());
 }
 
 void CallMember::report_reachability() {
@@ -411,7 +412,8 @@ void CallMember::on_track_event(TrackEvent event, const TrackInfo& track) {
 
 void CallMember::on_keyframe_request(uint8_t track_id) {
   const LocalTracks::Layer* layer = local_tracks_.find_layer(track_id);
-  if (layer != nullptr) connection_.request_keyframe(now_, layer->mid, layer->index);
+  if (layer != nullptr)
+    local_tracks_.get_connection().request_keyframe(now_, layer->mid, layer->index);
 }
 
 void CallMember::on_data(const DataMessage& message) {
@@ -419,7 +421,7 @@ void CallMember::on_data(const DataMessage& message) {
 }
 
 void CallMember::on_target_bit_rate(uint64_t bits_per_second) {
-  connection_.set_uplink_limit(now_, bits_per_second);
+  local_tracks_.get_connection().set_uplink_limit(now_, bits_per_second);
 }
 
 }  // namespace listcast::gateway

@@ -22,7 +22,7 @@ struct DtlsServer::State {
         endpoint.emplace(*context, store_datagram, webrtc::DtlsRole::kServer);
       }
       result.keys = step(*endpoint);
-      result.data = endpoint->take_data();
+      if (result.keys) result.record_keys = endpoint->export_record_keys();
     } catch (const webrtc::DtlsError& error) {
       result.error = error.what();
     }
@@ -30,7 +30,7 @@ struct DtlsServer::State {
     return result;
   }
 
-  std::shared_ptr<const webrtc::DtlsContext> context;
+  const std::shared_ptr<const webrtc::DtlsContext> context;
   const std::function<void(TimePoint now, const Result&)> handle_result;
   // Only the media thread uses these three.
   size_t pending_step_count = 0;
@@ -44,20 +44,6 @@ struct DtlsServer::State {
 DtlsServer::DtlsServer(std::shared_ptr<const webrtc::DtlsContext> context, JobQueue& jobs,
                        std::function<void(TimePoint now, const Result&)> handle_result)
     : jobs_(jobs), state_(new State{std::move(context), std::move(handle_result)}) {}
-
-bool DtlsServer::set_context(std::shared_ptr<const webrtc::DtlsContext> context) {
-  if (poll_time_ != kNever) return false;
-  state_->context = std::move(context);
-  return true;
-}
-
-void DtlsServer::send_data(TimePoint now, ByteView data) {
-  if (!state_->is_complete || jobs_.get_pending_count() >= kMaxPendingStepCount) return;
-  start_step(now, [bytes = Bytes(data.begin(), data.end())](webrtc::DtlsEndpoint& endpoint) {
-    endpoint.send_data(bytes);
-    return std::nullopt;
-  });
-}
 
 void DtlsServer::handle_datagram(TimePoint now, ByteView datagram,
                                  const std::string& expected_fingerprint) {

@@ -14,27 +14,22 @@ class DtlsServer {
     std::vector<Bytes> datagrams;
     // Present if the step has completed the handshake.
     std::optional<webrtc::SrtpKeys> keys;
+    std::optional<webrtc::RecordKeys> record_keys;
     // Present if the handshake has failed.
     std::optional<std::string> error;
-    // The records of application data from the browser.
-    std::vector<Bytes> data;
   };
 
   // `handle_result` runs on the media thread while `jobs` exists.
   DtlsServer(std::shared_ptr<const webrtc::DtlsContext> context, JobQueue& jobs,
              std::function<void(TimePoint now, const Result&)> handle_result);
 
-  // Replaces the certificate. Returns false if the handshake has already begun.
-  bool set_context(std::shared_ptr<const webrtc::DtlsContext> context);
-  // Sends one record of application data, unless the handshake is incomplete.
-  void send_data(TimePoint now, ByteView data);
   // Drops `datagram` if too many wait. The browser repeats its flight.
   void handle_datagram(TimePoint now, ByteView datagram, const std::string& expected_fingerprint);
   // Repeats an unanswered flight. Call it about every 100 ms until the handshake is complete.
   void handle_timeout(TimePoint now);
-  // Frees the handshake's state, about 75 KiB, and ignores all later datagrams and data. Call it
-  // once the browser has sent SRTP, which proves that it has the last flight. Returns false, having
-  // done nothing, while a step is pending.
+  // Frees the handshake's state, about 75 KiB, and ignores all later datagrams. Call it once
+  // the browser has sent SRTP or data, which proves that it has the last flight. Returns false,
+  // having done nothing, while a step is pending.
   bool try_close();
 
  private:

@@ -34,6 +34,7 @@ class IceServer {
     const std::string& get_password() const { return password_; }
     // When the last authentic datagram was read, so that the gateway's own backlog is no silence.
     TimePoint get_receive_time() const { return receive_time_; }
+    bool has_route() const { return selected_route_.has_value(); }
     SocketAddress get_address() const { return selected_route_.value_or(IceRoute{}).address; }
     // Its media passes through `queue` while that exists.
     void set_input_queue(std::weak_ptr<InputQueue> queue) { input_queue_ = std::move(queue); }

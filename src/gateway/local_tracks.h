@@ -42,6 +42,8 @@ class LocalTracks {
 
   std::optional<uint8_t> find_track_id(const std::string& mid, size_t layer_index) const;
   bool is_video(uint8_t track_id) const;
+  // The one on which the browser publishes.
+  webrtc::PeerConnection& get_connection() const { return connection_; }
   // Returns null for a track without a publication.
   const Layer* find_layer(uint8_t track_id) const;
 

@@ -7,11 +7,20 @@ namespace {
 
 // A page awaits each answer before its next offer.
 constexpr size_t kMaxPendingNegotiationCount = 8;
+// More than a gateway uses of each during the lifetime of a handover. A repeated SSRC would repeat
+// the nonces of SRTP.
+constexpr uint32_t kSsrcStep = 1 << 18;
+constexpr uint64_t kRecordSequenceStep = 1 << 20;
+// Firefox accepts slightly more.
+constexpr uint64_t kMaxRecordSequence = uint64_t{1} << 34;
 
 }  // namespace
 
-MediaConnection::MediaConnection(TimePoint now, CoreResources& resources, Handler& handler)
-    : handler_(handler),
+MediaConnection::MediaConnection(TimePoint now, CoreResources& resources, Handler& handler,
+                                 ConnectionRole role)
+    : resources_(resources),
+      handler_(handler),
+      role_(role),
       jobs_(resources.host.create_job_queue()),
       dtls_(resources.dtls, *jobs_, std::bind_front(&MediaConnection::handle_dtls_result, this)),
       ice_(now, resources.ice, resources.random, *this),
@@ -71,26 +80,69 @@ void MediaConnection::post_negotiation_job(JobQueue::Job job) {
 
 void MediaConnection::apply_offer(TimePoint now, const OfferRequest& request) {
   LocalTracks::check_publications(request.publications);
-  if (request.dtls && dtls_.set_context(request.dtls))
-    connection_.set_local_fingerprint(request.dtls->get_fingerprint());
-  if (request.options.accepts_data_channels) should_close_dtls_ = false;
-  std::set<std::string> published_mids;
+  accepts_data_channels_ |= request.options.accepts_data_channels;
+  std::set<std::string> published_mids = request.unannounced_mids;
   for (const auto& [mid, publication] : request.publications) published_mids.insert(mid);
   std::string answer = connection_.apply_offer(request.offer, published_mids, request.subscriptions,
                                                request.options);
   local_tracks_.set_publications(request.publications);
-  handler_.handle_answer(now, {std::move(answer), request});
+  handler_.handle_answer(now, {std::move(answer), request, role_});
+}
+
+void MediaConnection::send_data(ByteView data) {
+  if (!data_) return;
+  const Bytes record = data_->records.seal_record(data);
+  ice_.send_batch(record, record.size());
+}
+
+std::optional<TransportHandover> MediaConnection::export_transport() {
+  if (!data_ || data_->keys.srtp.profile != webrtc::SrtpProfile::kAesGcm) return std::nullopt;
+  return TransportHandover{seal_transport_keys(resources_, data_->keys),
+                           connection_.get_highest_ssrc(), data_->records.get_next_sequence(),
+                           connection_.list_rollover_counts()};
+}
+
+bool MediaConnection::continue_transport(const TransportHandover& handover) {
+  const std::optional<TransportKeys> keys = open_transport_keys(resources_, handover.sealed_keys);
+  if (!keys || handover.highest_ssrc > UINT32_MAX - 3 * kSsrcStep ||
+      handover.record_sequence > kMaxRecordSequence) {
+    return false;
+  }
+  // The random part separates two uses of one handover.
+  const uint32_t first_ssrc = handover.highest_ssrc + kSsrcStep + resources_.random() % kSsrcStep;
+  connection_.continue_session(keys->srtp, keys->local_fingerprint, first_ssrc,
+                               handover.rollover_counts);
+  data_.reset(new DataTransport{
+      *keys, {keys->records, resources_.random(), handover.record_sequence + kRecordSequenceStep}});
+  should_close_dtls_ = !dtls_.try_close();
+  return awaits_route_ = true;
+}
+
+void MediaConnection::handle_new_route(TimePoint arrival_time) {
+  connection_.handle_new_route(arrival_time);
+  if (awaits_route_) handler_.run_guarded(arrival_time, [] {});
 }
 
 bool MediaConnection::handle_datagram(TimePoint now, TimePoint arrival_time, ByteView datagram) {
   if (is_closed_) return false;
-  if (webrtc::is_dtls(datagram)) {
-    dtls_.handle_datagram(now, datagram, connection_.get_remote_fingerprint());
+  const bool is_data = data_ && webrtc::DtlsRecordLayer::has_data(datagram);
+  if (!is_data && webrtc::is_dtls(datagram)) {
+    // The first flight can overtake the answer to a local offer, and is then repeated.
+    if (const std::string& fingerprint = connection_.get_remote_fingerprint(); !fingerprint.empty())
+      dtls_.handle_datagram(now, datagram, fingerprint);
     return false;
   }
   bool is_authentic = false;
-  handler_.run_guarded(
-      now, [&] { is_authentic = connection_.handle_datagram(now, arrival_time, datagram); });
+  handler_.run_guarded(now, [&] {
+    if (!is_data) {
+      is_authentic = connection_.handle_datagram(now, arrival_time, datagram);
+      return;
+    }
+    for (const Bytes& data : data_->records.open_records(datagram)) {
+      is_authentic = true;
+      handler_.handle_transport_data({data, role_});
+    }
+  });
   if (is_authentic && should_close_dtls_) should_close_dtls_ = !dtls_.try_close();
   return is_authentic;
 }
@@ -100,14 +152,22 @@ void MediaConnection::handle_dtls_result(TimePoint now, const DtlsServer::Result
   handler_.run_guarded(now, [&] {
     for (const Bytes& datagram : result.datagrams) ice_.send_batch(datagram, datagram.size());
     if (result.error) return handler_.send_error({"dtls_failed", *result.error}, "", true);
-    for (const Bytes& data : result.data) handler_.handle_transport_data(data);
     if (!result.keys) return;
     connection_.set_keys(*result.keys);
-    handler_.handle_connected(now);
+    if (accepts_data_channels_ && result.record_keys) {
+      data_.reset(new DataTransport{
+          {*result.keys, *result.record_keys, resources_.dtls->get_fingerprint()},
+          {*result.record_keys, resources_.random(), webrtc::DtlsRecordLayer::kFirstSequence}});
+    }
+    handler_.handle_connected(now, {role_});
   });
 }
 
 void MediaConnection::handle_timeout(TimePoint now) {
+  if (awaits_route_ && ice_.has_route()) {
+    awaits_route_ = false;
+    handler_.handle_connected(now, {role_});
+  }
   if (now >= keepalive_time_) {
     keepalive_time_ = get_next_tick(now, kHeartbeatInterval);
     if (!has_sent_datagram_) connection_.send_keepalive();

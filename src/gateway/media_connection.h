@@ -6,6 +6,7 @@
 #include "gateway/dtls_server.h"
 #include "gateway/local_tracks.h"
 #include "gateway/signaling_events.h"
+#include "gateway/transport_handover.h"
 
 namespace listcast::gateway {
 
@@ -23,22 +24,25 @@ class MediaConnection final : private IceServer::Session::Handler {
     virtual bool accepts_offers() const = 0;
     // The publications of the LocalTracks are already those of the offer.
     virtual void handle_answer(TimePoint now, const AnswerEvent& answer) = 0;
-    // The DTLS handshake has completed.
-    virtual void handle_connected(TimePoint now) = 0;
-    // Takes a record of DTLS application data.
-    virtual void handle_transport_data(ByteView data) = 0;
+    virtual void handle_connected(TimePoint now, const ConnectedEvent& event) = 0;
+    virtual void handle_transport_data(const TransportDataEvent& event) = 0;
     virtual void send_error(const SignalingError& error, std::string_view request_type,
                             bool is_fatal) = 0;
   };
 
   // Both references outlive the connection.
-  MediaConnection(TimePoint now, CoreResources& resources, Handler& handler);
+  MediaConnection(TimePoint now, CoreResources& resources, Handler& handler, ConnectionRole role);
 
   void handle_offer(const OfferMessage& message);
   // The browser has applied the answer to its latest offer.
   void confirm_answer();
   // Sends a record of DTLS application data.
-  void send_data(TimePoint now, ByteView data) { dtls_.send_data(now, data); }
+  void send_data(ByteView data);
+  // Returns nothing unless the connection has data channels, and AES-GCM for them and for SRTP.
+  std::optional<TransportHandover> export_transport();
+  // Continues without a handshake. It precedes the first offer, and the browser needs a new result
+  // of export_transport before the first answer. Returns false if `handover` is unusable.
+  bool continue_transport(const TransportHandover& handover);
   // The urgency of its offers and handshake steps.
   void set_request_class(RequestClass request_class) { jobs_->set_request_class(request_class); }
   // It ignores all but ICE checks from now on.
@@ -56,17 +60,25 @@ class MediaConnection final : private IceServer::Session::Handler {
 
  private:
   bool handle_datagram(TimePoint now, TimePoint arrival_time, ByteView datagram) override;
-  void handle_new_route(TimePoint arrival_time) override {
-    connection_.handle_new_route(arrival_time);
-  }
+  void handle_new_route(TimePoint arrival_time) override;
   void handle_dtls_result(TimePoint now, const DtlsServer::Result& result);
   // Runs `job` on the worker, after the earlier offers. It returns what answers the offer.
   void post_negotiation_job(JobQueue::Job job);
   void apply_offer(TimePoint now, const OfferRequest& request);
 
+  struct DataTransport {
+    TransportKeys keys;
+    webrtc::DtlsRecordLayer records;
+  };
+
+  CoreResources& resources_;
   Handler& handler_;
+  const ConnectionRole role_;
   bool is_closed_ = false;
-  // After the handshake, only data channels need DTLS.
+  bool accepts_data_channels_ = false;
+  // Whether continue_transport has been called, and ICE has yet to find a route.
+  bool awaits_route_ = false;
+  // Until the browser has proved that it has the last flight.
   bool should_close_dtls_ = true;
   TimePoint keepalive_time_;
   // Whether a datagram has left since keepalive_time_ was set.
@@ -75,6 +87,8 @@ class MediaConnection final : private IceServer::Session::Handler {
   size_t pending_negotiation_count_ = 0;
   const std::unique_ptr<JobQueue> jobs_;
   DtlsServer dtls_;
+  // Null without data channels.
+  std::unique_ptr<DataTransport> data_;
   IceServer::Session ice_;
   webrtc::PeerConnection connection_;
   LocalTracks local_tracks_{connection_};

@@ -15,6 +15,10 @@ namespace listcast::gateway {
 
 struct OfferRequest;
 
+// Of a browser's RTCPeerConnections. The main one carries everything, unless the browser publishes
+// on a second one.
+enum class ConnectionRole : uint8_t { kMain, kUplink };
+
 struct GatewaysEvent {
   // The name of this one.
   std::string gateway;
@@ -61,6 +65,7 @@ struct AnswerEvent {
   std::string sdp;
   // What it answers.
   const OfferRequest& offer;
+  ConnectionRole role = ConnectionRole::kMain;
 };
 
 // Replaces the record for a ResumeRequest, and the TURN credentials.
@@ -254,12 +259,15 @@ struct RequestResultEvent {
   const RequestResult& result;
 };
 
-// The DTLS handshake has completed.
-struct ConnectedEvent {};
+// The DTLS handshake has completed, or ICE has found a route for a continued connection.
+struct ConnectedEvent {
+  ConnectionRole role = ConnectionRole::kMain;
+};
 
 // A record of DTLS application data.
 struct TransportDataEvent {
   ByteView packet;
+  ConnectionRole role = ConnectionRole::kMain;
 };
 
 using Event =

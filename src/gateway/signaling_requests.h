@@ -6,11 +6,8 @@
 #include <variant>
 
 #include "gateway/signaling_error.h"
+#include "gateway/signaling_events.h"
 #include "webrtc/peer_connection.h"
-
-namespace listcast::webrtc {
-class DtlsContext;
-}
 
 namespace listcast::gateway {
 
@@ -69,8 +66,8 @@ struct OfferRequest {
   Publications publications;
   std::map<webrtc::SourceId, std::string> subscriptions;
   webrtc::SubscriptionOptions options;
-  // Replaces the gateway's certificate. Only a session's first offer may have it.
-  std::shared_ptr<const webrtc::DtlsContext> dtls;
+  // Sections that send, and whose publications follow later.
+  std::set<std::string> unannounced_mids;
 };
 
 // An offer that has yet to be parsed, which takes too long for a media thread.
@@ -79,6 +76,7 @@ struct OfferMessage {
   std::function<OfferRequest()> parse;
   // Optional. Runs on the media thread, just before the result of `parse` is applied.
   std::function<void(TimePoint now, OfferRequest& request)> complete;
+  ConnectionRole role = ConnectionRole::kMain;
 };
 
 struct AnswerAppliedRequest {};

@@ -25,7 +25,8 @@ class SignalingSession {
     virtual ~Owner() = default;
     // Not null from the JoinedEvent until the last event or message.
     virtual client::ClientCore* find_core() = 0;
-    virtual MediaConnection& get_media_connection() = 0;
+    // Without a second connection, both roles have the same.
+    virtual MediaConnection& get_media_connection(ConnectionRole role) = 0;
     virtual WallTime get_wall_time() const = 0;
   };
 
@@ -39,9 +40,14 @@ class SignalingSession {
                               std::string& type) = 0;
   // While a join is pending, other messages wait unread. It must take constant time.
   virtual bool concerns_pending_join(std::string_view /*message*/) const { return false; }
+  // Whether the browser has a connection of ConnectionRole::kUplink. It is constant.
+  virtual bool has_uplink_connection() const { return false; }
   virtual void handle_event(TimePoint now, const Event& event) = 0;
   // Called at least every 100 ms.
   virtual void handle_tick(TimePoint /*now*/) {}
+  // For what cannot wait for a tick.
+  virtual void handle_timeout(TimePoint /*now*/) {}
+  virtual TimePoint get_next_deadline() const { return kNever; }
   // The peer has closed the WebSocket. The membership stays unless this adds a LeaveRequest.
   virtual void handle_close(TimePoint /*now*/) {}
 

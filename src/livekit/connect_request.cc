@@ -1,6 +1,7 @@
 #include "livekit/connect_request.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
@@ -48,8 +49,14 @@ bool parse_bounded_message(std::string_view bytes, google::protobuf::Message& me
           message.SpaceUsedLong() <= 2 * bytes.size() + kMaxParsingOverhead);
 }
 
+AccessToken remove_record(const AccessToken& token) {
+  AccessToken result{token.jwt};
+  result.state.mutable_data()->set_may_lose_messages(true);
+  return result;
+}
+
 std::string format_access_token(const AccessToken& token) {
-  if (token.record.empty()) return token.jwt;
+  if (token.record.empty() && token.state.ByteSizeLong() == 0) return token.jwt;
   return token.jwt + kSeparator + token.record + kSeparator +
          absl::WebSafeBase64Escape(token.state.SerializeAsString());
 }
@@ -88,6 +95,36 @@ proto::JoinRequest parse_join_request(std::string text) {
                                             request.add_track_requests_size(),
                                             kMaxTracksPerMember));
   }
+  return request;
+}
+
+proto::JoinRequest parse_join_query(const std::map<std::string, std::string>& query) {
+  const auto get_value = [&](const char* name, const char* default_value) {
+    return query.contains(name) ? query.at(name) : default_value;
+  };
+  const auto read_flag = [&](const char* name, const char* default_value) {
+    bool value = false;
+    if (absl::SimpleAtob(get_value(name, default_value), &value)) return value;
+    throw std::invalid_argument(fmt::format("{} must be 0 or 1", name));
+  };
+  const auto read_number = [&](const char* name) {
+    int32_t value = 0;
+    if (absl::SimpleAtoi(get_value(name, "0"), &value)) return value;
+    throw std::invalid_argument(fmt::format("{} must be an integer", name));
+  };
+  proto::JoinRequest request;
+  request.set_reconnect(read_flag("reconnect", "0"));
+  request.mutable_connection_settings()->set_auto_subscribe(read_flag("auto_subscribe", "1"));
+  proto::ClientInfo& client = *request.mutable_client_info();
+  client.set_protocol(read_number("protocol"));
+  client.set_client_protocol(read_number("client_protocol"));
+  static const std::map<std::string, proto::ClientInfo::SDK> kSdks = {
+      {"js", proto::ClientInfo::JS},
+      {"flutter", proto::ClientInfo::FLUTTER},
+      {"reactnative", proto::ClientInfo::REACT_NATIVE},
+      {"unityweb", proto::ClientInfo::UNITY_WEB}};
+  if (const auto sdk = kSdks.find(get_value("sdk", "")); sdk != kSdks.end())
+    client.set_sdk(sdk->second);
   return request;
 }
 

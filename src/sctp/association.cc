@@ -21,36 +21,11 @@ constexpr uint32_t kMinTimeoutMs = 200;
 constexpr uint32_t kMaxTimeoutMs = 2000;
 // Together with kMaxTimeoutMs, longer than ICE waits for consent.
 constexpr uint16_t kMaxAttemptCount = 20;
-
-struct CommonHeader {
-  uint16_t source_port;
-  uint16_t destination_port;
-  uint32_t verification_tag;
-  uint32_t checksum;
-};
-
-// RFC 9260, section 3.2.
-constexpr uint8_t kDataChunk = 0;
-constexpr uint8_t kSackChunk = 3;
-constexpr uint8_t kEndFlag = 1;
-constexpr uint8_t kUnorderedFlag = 4;
-
-// Calls `visit` with the flags and the TSN of each chunk of `type`, whose value starts with a TSN.
-void visit_chunks(ByteView packet, uint8_t type, const auto& visit) {
-  ByteReader reader(packet.subspan(sizeof(CommonHeader)));
-  while (reader.get_remaining_size() > 0) {
-    const auto chunk_type = reader.read<uint8_t>();
-    const auto flags = reader.read<uint8_t>();
-    const size_t padded_size = (ntohs(reader.read<uint16_t>()) + 3U) & ~3U;
-    ByteReader value(reader.read_bytes(padded_size - sizeof(uint32_t)));
-    const uint32_t tsn = ntohl(value.read<uint32_t>());
-    if (chunk_type == type && value.is_valid()) visit(flags, tsn);
-  }
-}
-
-bool is_after(uint32_t tsn, uint32_t other) {
-  return static_cast<int32_t>(tsn - other) > 0;
-}
+constexpr size_t kMaxContinuationAttemptCount = 40;
+constexpr size_t kMaxInitiationCount = 4;
+// Indexes of the words of an INIT and an INIT-ACK.
+constexpr size_t kInitiateTagIndex = 0;
+constexpr size_t kInitialTsnIndex = 3;
 
 void check_result(bool is_success, const char* operation) {
   if (!is_success) throw std::system_error(errno, std::generic_category(), operation);
@@ -119,7 +94,7 @@ class Association::Stack {
                           uint8_t /*forbids_fragments*/) {
     const ByteView packet(static_cast<const uint8_t*>(data), size);
     const auto& queues = static_cast<Stack*>(address)->queues_;
-    const auto entry = queues.find(ntohs(ByteReader(packet).read<CommonHeader>().source_port));
+    const auto entry = queues.find(read_word(packet, kPortsIndex) >> 16);
     if (entry != queues.end()) entry->second->emplace_back(packet.begin(), packet.end());
     return 0;
   }
@@ -143,21 +118,16 @@ Association::Association(Sink sink, uint16_t remote_port, size_t max_message_siz
   set_option(socket_, SOL_SOCKET, SO_RCVBUF, int{kBufferBytes});
   set_option(socket_, SOL_SOCKET, SO_SNDBUF, int{kBufferBytes});
   set_option(socket_, IPPROTO_SCTP, SCTP_NODELAY, 1);
-  set_option(socket_, IPPROTO_SCTP, SCTP_RECVRCVINFO, 1);
-  set_option(socket_, IPPROTO_SCTP, SCTP_FRAGMENT_INTERLEAVE, 0);
   // Messages leave in the order of send_message, whatever their streams.
   set_option(socket_, IPPROTO_SCTP, SCTP_PLUGGABLE_SS,
              sctp_assoc_value{SCTP_FUTURE_ASSOC, SCTP_SS_FIRST_COME});
-  set_option(socket_, IPPROTO_SCTP, SCTP_ENABLE_STREAM_RESET,
-             sctp_assoc_value{SCTP_FUTURE_ASSOC, SCTP_ENABLE_RESET_STREAM_REQ});
   set_option(socket_, IPPROTO_SCTP, SCTP_INITMSG,
              sctp_initmsg{kStreamCount, kStreamCount, kMaxAttemptCount, kMaxTimeoutMs});
   set_option(socket_, IPPROTO_SCTP, SCTP_RTOINFO,
              sctp_rtoinfo{SCTP_FUTURE_ASSOC, kMinTimeoutMs, kMaxTimeoutMs, kMinTimeoutMs});
   set_option(socket_, IPPROTO_SCTP, SCTP_ASSOCINFO,
              sctp_assocparams{.sasoc_asocmaxrxt = kMaxAttemptCount});
-  // Without delayed acknowledgements and heartbeats, only unacknowledged data needs a timer.
-  set_option(socket_, IPPROTO_SCTP, SCTP_DELAYED_SACK, sctp_sack_info{.sack_freq = 1});
+  // Without heartbeats, only unacknowledged data needs a timer.
   set_option(socket_, IPPROTO_SCTP, SCTP_PEER_ADDR_PARAMS,
              sctp_paddrparams{.spp_pathmtu = kPathMtu,
                               .spp_flags = SPP_HB_DISABLE | SPP_PMTUD_DISABLE,
@@ -189,15 +159,18 @@ void Association::run_in_stack(TimePoint now, const auto& function) {
   std::vector<Bytes> packets = std::exchange(outgoing_packets_, {});
   lock.unlock();
   for (Bytes& packet : packets) {
-    auto header = ByteReader(packet).read<CommonHeader>();
-    header.source_port = htons(kPort);
-    header.checksum = 0;
-    ByteWriter(packet).write(header);
-    header.checksum = usrsctp_crc32c(packet.data(), packet.size());
-    ByteWriter(packet).write(header);
-    note_sent_chunks(packet);
-    sink_(packet);
+    const uint32_t tag = read_word(packet, kTagIndex);
+    for (const Chunk& chunk : split_chunks(packet)) note_sent_chunk(chunk, tag);
+    if (!continuation_) send_packet(packet, tag);
   }
+}
+
+void Association::send_packet(Bytes& packet, uint32_t tag) {
+  write_word(packet, kPortsIndex, kPort << 16 | remote_port_);
+  write_word(packet, kTagIndex, tag);
+  write_word(packet, kChecksumIndex, 0);
+  write_word(packet, kChecksumIndex, ntohl(usrsctp_crc32c(packet.data(), packet.size())));
+  sink_(packet);
 }
 
 void Association::update_state(TimePoint now) {
@@ -219,16 +192,122 @@ void Association::update_state(TimePoint now) {
   next_deadline_ = needs_timer ? now + kTimerInterval : kNever;
 }
 
+void Association::continue_association(const Checkpoint& checkpoint,
+                                       std::vector<uint16_t> ordered_stream_ids) {
+  checkpoint_ = checkpoint;
+  receiver_.emplace(checkpoint.peer_initial_tsn, max_message_size_);
+  receiver_->continue_after(checkpoint.received_position);
+  continuation_.emplace(checkpoint, std::move(ordered_stream_ids));
+  tsn_offset_ = 0;
+}
+
+std::optional<Checkpoint> Association::get_checkpoint() const {
+  std::optional<Checkpoint> checkpoint = checkpoint_;
+  if (checkpoint) checkpoint->received_position = receiver_->get_acknowledged_position();
+  if (checkpoint && !continuation_) checkpoint->sent_count = sent_count_;
+  return checkpoint;
+}
+
 void Association::handle_packet(TimePoint now, ByteView packet) {
-  if (packet.size() < sizeof(CommonHeader) || is_closed()) return;
-  // The peer cannot address another association.
+  if (packet.size() < kHeaderBytes || is_closed()) return;
   Bytes copy(packet.begin(), packet.end());
-  auto header = ByteReader(packet).read<CommonHeader>();
-  header.source_port = htons(remote_port_);
-  header.destination_port = htons(internal_port_);
-  ByteWriter(copy).write(header);
-  note_acknowledgements(packet);
-  run_in_stack(now, [&](Stack& stack) { usrsctp_conninput(&stack, copy.data(), copy.size(), 0); });
+  const std::vector<Chunk> chunks = split_chunks(copy);
+  Bytes control_packet(packet.begin(), packet.begin() + kHeaderBytes);
+  for (const Chunk& chunk : chunks) {
+    if (handle_chunk(now, chunk))
+      control_packet.insert(control_packet.end(), chunk.bytes.begin(), chunk.bytes.end());
+  }
+  if (control_packet.size() > kHeaderBytes) pass_packet(now, std::move(control_packet));
+  // Another tag belongs to the association before a restart.
+  if (!receiver_ || (!tsn_offset_ && read_word(packet, kTagIndex) != local_tag_)) return;
+  for (const Chunk& chunk : chunks) {
+    if (chunk.type == ChunkType::kData) receiver_->handle_data(now, chunk, &chunk == chunks.data());
+    if (chunk.type == ChunkType::kForwardTsn)
+      receiver_->handle_forward_tsn(read_word(chunk.value, 0));
+  }
+}
+
+bool Association::handle_chunk(TimePoint now, const Chunk& chunk) {
+  // RFC 6525, section 4.
+  constexpr uint32_t kOutgoingResetType = 13;
+  constexpr uint32_t kResponseHeader = 16 << 16 | 12;
+  constexpr uint32_t kPerformed = 1;
+  const bool is_for_stack = !continuation_;
+  switch (chunk.type) {
+    case ChunkType::kInit:
+    case ChunkType::kInitAck:
+      if (initiations_.size() == kMaxInitiationCount) initiations_.pop_front();
+      initiations_.push_back({read_word(chunk.value, kInitiateTagIndex),
+                              read_word(chunk.value, kInitialTsnIndex), local_tag_, initial_tsn_});
+      return is_for_stack;
+    case ChunkType::kSack:
+      handle_sack(now, chunk.value);
+      return is_for_stack;
+    case ChunkType::kReconfig:
+      // The receiver orders messages by TSN, so the reset of a stream changes nothing.
+      if (checkpoint_ && read_word(chunk.value, 0) >> 16 == kOutgoingResetType) {
+        Bytes response(kHeaderBytes);
+        append_chunk(response, chunk.type,
+                     {kResponseHeader, read_word(chunk.value, 1), kPerformed});
+        send_packet(response, checkpoint_->peer_tag);
+      }
+      return false;
+    default:
+      return is_for_stack && chunk.type != ChunkType::kData && chunk.type != ChunkType::kForwardTsn;
+  }
+}
+
+void Association::handle_sack(TimePoint now, MutableBytes value) {
+  if (continuation_) {
+    if (!continuation_->handle_sack(value)) return;
+    const std::optional<uint32_t> next_tsn = continuation_->get_next_tsn();
+    return next_tsn ? emulate_handshake(now, *next_tsn) : send_continuation_request(now);
+  }
+  const uint32_t wire_tsn = read_word(value, 0);
+  const uint32_t tsn = wire_tsn - tsn_offset_.value_or(0);
+  write_word(value, 0, tsn);
+  // Such an acknowledgement belongs to the association before a restart.
+  if (!checkpoint_ || !highest_tsn_ || is_after(tsn, *highest_tsn_)) return;
+  if (is_after(wire_tsn, checkpoint_->acknowledged_tsn)) checkpoint_->acknowledged_tsn = wire_tsn;
+  for (; !final_tsns_.empty() && !is_after(final_tsns_.front(), tsn); ++acknowledged_count_)
+    final_tsns_.pop_front();
+}
+
+void Association::send_continuation_request(TimePoint now) {
+  if (++continuation_attempt_count_ > kMaxContinuationAttemptCount) {
+    state_ = State::kClosed;
+    next_deadline_ = kNever;
+    return;
+  }
+  next_deadline_ = now + std::chrono::milliseconds(kMinTimeoutMs);
+  Bytes packet(kHeaderBytes);
+  continuation_->append_request(packet);
+  send_packet(packet, checkpoint_->peer_tag);
+}
+
+void Association::emulate_handshake(TimePoint now, uint32_t next_tsn) {
+  constexpr uint32_t kCookieHeader = 7 << 16 | 8;
+  constexpr uint32_t kForwardTsnSupport = 0xC000U << 16 | 4;
+  run_in_stack(now, [](Stack& /*stack*/) {});
+  Bytes init_ack(kHeaderBytes);
+  append_chunk(init_ack, ChunkType::kInitAck,
+               {checkpoint_->peer_tag, kBufferBytes, kStreamCount << 16 | kStreamCount,
+                /*initial TSN*/ 1, kCookieHeader, /*cookie*/ 0, kForwardTsnSupport});
+  pass_packet(now, std::move(init_ack));
+  Bytes cookie_ack(kHeaderBytes);
+  append_chunk(cookie_ack, ChunkType::kCookieAck, {});
+  pass_packet(now, std::move(cookie_ack));
+  continuation_.reset();
+  tsn_offset_ = next_tsn - initial_tsn_;
+  checkpoint_->acknowledged_tsn = next_tsn - 1;
+}
+
+void Association::pass_packet(TimePoint now, Bytes packet) {
+  // The peer cannot address another association.
+  write_word(packet, kPortsIndex, uint32_t{remote_port_} << 16 | internal_port_);
+  if (tsn_offset_) write_word(packet, kTagIndex, local_tag_);
+  run_in_stack(now,
+               [&](Stack& stack) { usrsctp_conninput(&stack, packet.data(), packet.size(), 0); });
 }
 
 bool Association::send_message(TimePoint now, const Message& message) {
@@ -248,52 +327,52 @@ bool Association::send_message(TimePoint now, const Message& message) {
   return is_sent;
 }
 
-std::optional<Message> Association::receive_message(TimePoint now) {
-  std::optional<Message> message;
-  run_in_stack(now, [&](Stack& /*stack*/) {
-    while (!message) {
-      std::array<char, 8192> buffer;
-      sctp_rcvinfo info{};
-      socklen_t info_size = sizeof(info);
-      unsigned info_type = 0;
-      int flags = 0;
-      const ssize_t size = usrsctp_recvv(socket_, buffer.data(), buffer.size(), nullptr, nullptr,
-                                         &info, &info_size, &info_type, &flags);
-      if (size <= 0) return;
-      partial_payload_.append(
-          buffer.data(), std::min<size_t>(size, max_message_size_ + 1 - partial_payload_.size()));
-      if ((flags & MSG_EOR) == 0) continue;
-      std::string payload = std::exchange(partial_payload_, {});
-      if (payload.size() > max_message_size_) continue;
-      message = {info.rcv_sid, ntohl(info.rcv_ppid), (info.rcv_flags & SCTP_UNORDERED) == 0,
-                 std::move(payload)};
-    }
-  });
-  return message;
+std::optional<Message> Association::receive_message() {
+  return receiver_ ? receiver_->take_message() : std::nullopt;
+}
+
+void Association::hold_messages(uint64_t position) {
+  if (receiver_) receiver_->hold_messages(position);
 }
 
 void Association::handle_timeout(TimePoint now) {
-  if (now >= next_deadline_) run_in_stack(now, [](Stack& /*stack*/) {});
+  if (now >= next_deadline_)
+    continuation_ ? send_continuation_request(now) : run_in_stack(now, [](Stack& /*stack*/) {});
+  if (const auto tsn = receiver_ ? receiver_->take_acknowledgement(now) : std::nullopt) {
+    // The peer counts all unacknowledged chunks against this window.
+    Bytes packet(kHeaderBytes);
+    append_chunk(packet, ChunkType::kSack, {*tsn, kBufferBytes, /*gap blocks*/ 0});
+    send_packet(packet, checkpoint_->peer_tag);
+  }
 }
 
-// usrsctp reports only that its whole send buffer is empty, which a steady flow prevents.
-void Association::note_sent_chunks(ByteView packet) {
-  visit_chunks(packet, kDataChunk, [&](uint8_t flags, uint32_t tsn) {
-    if (highest_tsn_ && !is_after(tsn, *highest_tsn_)) return;
-    highest_tsn_ = tsn;
-    if ((flags & (kEndFlag | kUnorderedFlag)) == kEndFlag) final_tsns_.push_back(tsn);
-  });
+TimePoint Association::get_next_deadline() const {
+  return std::min(next_deadline_, receiver_ ? receiver_->get_next_deadline() : kNever);
 }
 
-void Association::note_acknowledgements(ByteView packet) {
-  visit_chunks(packet, kSackChunk, [&](uint8_t /*flags*/, uint32_t cumulative_tsn) {
-    // Such an acknowledgement belongs to the association before a restart.
-    if (!highest_tsn_ || is_after(cumulative_tsn, *highest_tsn_)) return;
-    for (; !final_tsns_.empty() && !is_after(final_tsns_.front(), cumulative_tsn);
-         ++acknowledged_count_) {
-      final_tsns_.pop_front();
+void Association::note_sent_chunk(const Chunk& chunk, uint32_t tag) {
+  const uint32_t tsn = read_word(chunk.value, 0);
+  if (chunk.type == ChunkType::kInit) {
+    local_tag_ = read_word(chunk.value, kInitiateTagIndex);
+    initial_tsn_ = read_word(chunk.value, kInitialTsnIndex);
+  } else if (chunk.type == ChunkType::kInitAck && !initiations_.empty()) {
+    initiations_.back().local_tag = read_word(chunk.value, kInitiateTagIndex);
+    initiations_.back().local_tsn = read_word(chunk.value, kInitialTsnIndex);
+  } else if (chunk.type == ChunkType::kCookieEcho || chunk.type == ChunkType::kCookieAck) {
+    for (const auto& [peer_tag, peer_tsn, local_tag, local_tsn] : initiations_) {
+      if (peer_tag != tag || tsn_offset_ || (checkpoint_ && checkpoint_->peer_tag == tag)) continue;
+      local_tag_ = local_tag;
+      initial_tsn_ = local_tsn;
+      checkpoint_ = {tag, peer_tsn, 0, initial_tsn_ - 1};
+      receiver_.emplace(peer_tsn, max_message_size_);
     }
-  });
+  } else if (chunk.type == ChunkType::kData || chunk.type == ChunkType::kForwardTsn) {
+    write_word(chunk.value, 0, tsn + tsn_offset_.value_or(0));
+  }
+  // usrsctp reports only that its whole send buffer is empty, which a steady flow prevents.
+  if (chunk.type != ChunkType::kData || (highest_tsn_ && !is_after(tsn, *highest_tsn_))) return;
+  highest_tsn_ = tsn;
+  if ((chunk.flags & (kEndFlag | kUnorderedFlag)) == kEndFlag) final_tsns_.push_back(tsn);
 }
 
 }  // namespace listcast::sctp

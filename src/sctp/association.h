@@ -5,8 +5,8 @@
 #include <functional>
 #include <optional>
 
-#include "base/bytes.h"
-#include "base/time.h"
+#include "sctp/continuation.h"
+#include "sctp/receiver.h"
 
 struct socket;
 
@@ -15,20 +15,11 @@ namespace listcast::sctp {
 // The port that this endpoint announces in SDP.
 inline constexpr uint16_t kPort = 5000;
 inline constexpr uint16_t kStreamCount = 256;
-// Of each direction. A full receive buffer closes the peer's window.
-inline constexpr size_t kBufferBytes = 128 * 1024;
-
-struct Message {
-  uint16_t stream_id = 0;
-  uint32_t protocol_id = 0;
-  // A reliable message is ordered. Any other is unordered, and is never retransmitted.
-  bool is_reliable = true;
-  std::string payload;
-};
 
 // One association, used by one thread. It has no socket or thread, and no deadline while it is
 // idle. usrsctp has one state and one timer list per process, so all associations share a mutex.
 // It also reads the system's clock, so `now` must advance in real time.
+// usrsctp does the handshake and sends the messages, and a Receiver takes the peer's.
 // Throws std::system_error if usrsctp refuses a resource.
 class Association {
  public:
@@ -41,10 +32,20 @@ class Association {
   Association(const Association&) = delete;
   Association& operator=(const Association&) = delete;
 
+  // Sends no INIT, and continues the association of an earlier endpoint. The peer then retransmits
+  // what that has not acknowledged. It precedes the first packet and timeout.
+  void continue_association(const Checkpoint& checkpoint, std::vector<uint16_t> ordered_stream_ids);
+  // Absent before the handshake.
+  std::optional<Checkpoint> get_checkpoint() const;
+
   void handle_packet(TimePoint now, ByteView packet);
   // Returns false unless the association is established and its send buffer has room.
   bool send_message(TimePoint now, const Message& message);
-  std::optional<Message> receive_message(TimePoint now);
+  // The next handle_timeout acknowledges the message, unless it is held.
+  std::optional<Message> receive_message();
+  // See Receiver.
+  void hold_messages(uint64_t position);
+  bool take_loss() { return receiver_ && receiver_->take_loss(); }
   // Of the reliable messages, which are acknowledged in the order of send_message.
   uint64_t get_sent_count() const { return sent_count_; }
   uint64_t get_acknowledged_count() const { return acknowledged_count_; }
@@ -53,17 +54,33 @@ class Association {
   bool is_closed() const { return state_ == State::kClosed; }
 
   void handle_timeout(TimePoint now);
-  TimePoint get_next_deadline() const { return next_deadline_; }
+  TimePoint get_next_deadline() const;
 
  private:
   enum class State : uint8_t { kNew, kConnecting, kEstablished, kClosed };
   class Stack;
 
+  // An INIT or INIT-ACK of the peer, and what it pairs with.
+  struct Initiation {
+    uint32_t peer_tag = 0;
+    uint32_t peer_tsn = 0;
+    uint32_t local_tag = 0;
+    uint32_t local_tsn = 0;
+  };
+
   // Runs `function` under the mutex, and then passes the resulting packets to the sink.
   void run_in_stack(TimePoint now, const auto& function);
   void update_state(TimePoint now);
-  void note_sent_chunks(ByteView packet);
-  void note_acknowledgements(ByteView packet);
+  // Returns whether usrsctp needs `chunk`, which it may have translated.
+  bool handle_chunk(TimePoint now, const Chunk& chunk);
+  void handle_sack(TimePoint now, MutableBytes value);
+  void send_continuation_request(TimePoint now);
+  // Answers usrsctp's INIT and COOKIE-ECHO in place of the peer.
+  void emulate_handshake(TimePoint now, uint32_t next_tsn);
+  void pass_packet(TimePoint now, Bytes packet);
+  // Translates a chunk of usrsctp, whose packet has the verification tag `tag`.
+  void note_sent_chunk(const Chunk& chunk, uint32_t tag);
+  void send_packet(Bytes& packet, uint32_t tag);
 
   const Sink sink_;
   const uint16_t remote_port_;
@@ -75,8 +92,19 @@ class Association {
   std::vector<Bytes> outgoing_packets_;
   State state_ = State::kNew;
   TimePoint next_deadline_;
-  // What receive_message has read of an incomplete message, up to max_message_size_ + 1 bytes.
-  std::string partial_payload_;
+  // Of usrsctp's INIT, or of its INIT-ACK after a restart.
+  uint32_t local_tag_ = 0;
+  uint32_t initial_tsn_ = 0;
+  // The peer's latest ones.
+  std::deque<Initiation> initiations_;
+  // Both are present from the handshake on.
+  std::optional<Checkpoint> checkpoint_;
+  std::optional<Receiver> receiver_;
+  // Present until usrsctp can send.
+  std::optional<Continuation> continuation_;
+  size_t continuation_attempt_count_ = 0;
+  // Added to usrsctp's TSNs. Present in a continued association.
+  std::optional<uint32_t> tsn_offset_;
   // Of the last fragment of each unacknowledged reliable message.
   std::deque<uint32_t> final_tsns_;
   std::optional<uint32_t> highest_tsn_;

@@ -10,6 +10,8 @@ namespace listcast::sctp {
 struct ChannelMessage {
   std::string label;
   std::string payload;
+  // See Message.
+  uint64_t position = 0;
 };
 
 // Of the channels with one label, the newest is used for sending.
@@ -22,6 +24,11 @@ class DataChannels {
   const Association& get_association() const { return association_; }
   // For a channel that was negotiated in signaling, or opened with an earlier endpoint.
   void add_channel(uint16_t stream_id, const std::string& label);
+  // Opens a channel with DCEP. Returns false, as send_message does.
+  bool open_channel(TimePoint now, uint16_t stream_id, const std::string& label, bool is_reliable);
+  bool has_channel(const std::string& label) const { return stream_ids_.contains(label); }
+  // See Association. It follows add_channel.
+  void continue_association(const Checkpoint& checkpoint);
   // Sends a binary message. Returns false if the channel is not open, or the buffer is full.
   bool send_message(TimePoint now, ChannelMessage message, bool is_reliable);
   // Returns the next binary message that is not empty. It also answers DCEP.

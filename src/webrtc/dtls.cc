@@ -1,7 +1,9 @@
 #include "webrtc/dtls.h"
 
 #include <fmt/format.h>
+#include <openssl/core_names.h>
 #include <openssl/err.h>
+#include <openssl/kdf.h>
 #include <openssl/ssl.h>
 
 #include <algorithm>
@@ -18,6 +20,8 @@ constexpr const char* kSrtpProfiles = "SRTP_AEAD_AES_128_GCM:SRTP_AES128_CM_SHA1
 // In the order of preference, which overrides the client's. RFC 8827 requires P-256. With it,
 // OpenSSL 3.0 takes a seventh longer for a handshake, and with the last two several times as long.
 constexpr const char* kKeyExchangeGroups = "X25519:P-256:P-384:P-521";
+// The first is that of DtlsRecordLayer, which RFC 8827 requires.
+constexpr const char* kCipherSuites = "ECDHE-ECDSA-AES128-GCM-SHA256:HIGH:!aNULL";
 // OpenSSL's default of a second would be most of the time to the first picture.
 constexpr unsigned kInitialTimeoutUs = 200'000;
 constexpr unsigned kMaxTimeoutUs = 3'000'000;
@@ -100,6 +104,7 @@ DtlsContext::DtlsContext() : context_(SSL_CTX_new(DTLS_method()), SSL_CTX_free) 
   check_result(X509_sign(certificate, key.get(), EVP_sha256()) > 0 &&
                    SSL_CTX_use_certificate(context, certificate) == 1 &&
                    SSL_CTX_use_PrivateKey(context, key.get()) == 1 &&
+                   SSL_CTX_set_cipher_list(context, kCipherSuites) == 1 &&
                    SSL_CTX_set1_groups_list(context, kKeyExchangeGroups) == 1 &&
                    SSL_CTX_set_tlsext_use_srtp(context, kSrtpProfiles) == 0,
                "creating the DTLS certificate");
@@ -136,8 +141,8 @@ std::optional<SrtpKeys> DtlsEndpoint::handle_datagram(ByteView datagram,
     if (SSL_alloc_buffers(connection) != 1) return std::nullopt;
     // It also answers a repeated last flight.
     std::array<uint8_t, SSL3_RT_MAX_PLAIN_LENGTH> buffer;
-    for (size_t size = 0; SSL_read_ex(connection, buffer.data(), buffer.size(), &size) == 1;)
-      received_data_.emplace_back(buffer.begin(), buffer.begin() + size);
+    while (SSL_read(connection, buffer.data(), buffer.size()) > 0) {
+    }
     return std::nullopt;
   }
   const int result = SSL_do_handshake(connection);
@@ -152,10 +157,42 @@ std::optional<SrtpKeys> DtlsEndpoint::handle_datagram(ByteView datagram,
   return export_keys(connection);
 }
 
-void DtlsEndpoint::send_data(ByteView data) {
-  // It fails only after the peer has closed the connection.
-  if (SSL_alloc_buffers(connection_.get()) == 1)
-    SSL_write(connection_.get(), data.data(), static_cast<int>(data.size()));
+// RFC 5246, section 6.3.
+std::optional<RecordKeys> DtlsEndpoint::export_record_keys() const {
+  static const std::shared_ptr<EVP_KDF> kFunction(EVP_KDF_fetch(nullptr, "TLS1-PRF", nullptr),
+                                                  EVP_KDF_free);
+  SSL* connection = connection_.get();
+  if (SSL_CIPHER_get_id(SSL_get_current_cipher(connection)) !=
+      TLS1_CK_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256) {
+    return std::nullopt;
+  }
+  std::array<uint8_t, SSL3_MASTER_SECRET_SIZE> secret;
+  SSL_SESSION_get_master_key(SSL_get_session(connection), secret.data(), secret.size());
+  std::string seed = "key expansion";
+  for (const auto get_random : {SSL_get_server_random, SSL_get_client_random}) {
+    std::array<uint8_t, SSL3_RANDOM_SIZE> random;
+    get_random(connection, random.data(), random.size());
+    seed += as_text(random);
+  }
+  std::string digest = "SHA256";
+  const std::array parameters{
+      OSSL_PARAM_construct_utf8_string(OSSL_KDF_PARAM_DIGEST, digest.data(), 0),
+      OSSL_PARAM_construct_octet_string(OSSL_KDF_PARAM_SECRET, secret.data(), secret.size()),
+      OSSL_PARAM_construct_octet_string(OSSL_KDF_PARAM_SEED, seed.data(), seed.size()),
+      OSSL_PARAM_construct_end()};
+  const std::shared_ptr<EVP_KDF_CTX> context(EVP_KDF_CTX_new(kFunction.get()), EVP_KDF_CTX_free);
+  std::array<uint8_t, sizeof(RecordKeys)> block;
+  check_result(
+      context && EVP_KDF_derive(context.get(), block.data(), block.size(), parameters.data()) == 1,
+      "EVP_KDF_derive");
+  ByteReader reader(block);
+  RecordKeys keys;
+  for (RecordKey* key : {&keys.inbound, &keys.outbound})
+    key->key = reader.read<decltype(key->key)>();
+  for (RecordKey* key : {&keys.inbound, &keys.outbound})
+    key->salt = reader.read<decltype(key->salt)>();
+  if (SSL_is_server(connection) == 0) std::swap(keys.inbound, keys.outbound);
+  return keys;
 }
 
 void DtlsEndpoint::handle_timeout() {

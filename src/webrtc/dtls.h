@@ -6,8 +6,8 @@
 #include <functional>
 #include <memory>
 #include <optional>
-#include <utility>
 
+#include "webrtc/dtls_records.h"
 #include "webrtc/srtp.h"
 
 namespace listcast::webrtc {
@@ -52,16 +52,13 @@ class DtlsEndpoint {
   // Sends a client's first flight, or repeats the last one if its timer, which runs on the real
   // clock, has expired.
   void handle_timeout();
-  // Sends one record of application data. The handshake is complete.
-  void send_data(ByteView data);
-  // Returns the records of application data that have arrived.
-  std::vector<Bytes> take_data() { return std::exchange(received_data_, {}); }
+  // The handshake is complete. Returns nothing unless its cipher is that of DtlsRecordLayer.
+  std::optional<RecordKeys> export_record_keys() const;
 
  private:
   Sink sink_;
   std::shared_ptr<SSL> connection_;
   bool is_complete_ = false;
-  std::vector<Bytes> received_data_;
 };
 
 }  // namespace listcast::webrtc

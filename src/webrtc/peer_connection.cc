@@ -7,7 +7,6 @@
 namespace listcast::webrtc {
 namespace {
 
-constexpr uint32_t kFeedbackSsrc = 2;
 constexpr std::string_view kFeedbackName = "gateway";
 constexpr Duration kFeedbackInterval = 50ms;
 constexpr Duration kReportInterval = 500ms;
@@ -38,7 +37,8 @@ std::string PeerConnection::apply_offer(const Offer& offer,
                                         const std::set<std::string>& published_mids,
                                         const std::map<SourceId, std::string>& subscriptions,
                                         const SubscriptionOptions& options) {
-  if (answer_version_ > 0 && offer.fingerprint != remote_fingerprint_) {
+  if (!options.is_local_offer && !remote_fingerprint_.empty() &&
+      offer.fingerprint != remote_fingerprint_) {
     throw SdpError("the fingerprint has changed; a new RTCPeerConnection needs a new WebSocket");
   }
   for (const std::string& mid : published_mids) {
@@ -51,9 +51,8 @@ std::string PeerConnection::apply_offer(const Offer& offer,
       throw SdpError(fmt::format("section {} does not receive, or is used twice", mid));
     }
   }
-  remote_fingerprint_ = offer.fingerprint;
+  if (!options.is_local_offer) remote_fingerprint_ = offer.fingerprint;
   extension_ids_ = offer.extension_ids;
-  last_send_ssrc_ = std::max(last_send_ssrc_, options.highest_used_ssrc);
   for (const auto& [ssrc, mid, rid] : options.simulcast_streams) stream_names_[ssrc] = {mid, rid};
   update_receivers(offer, published_mids);
   update_senders(offer, subscriptions, options);
@@ -77,7 +76,16 @@ std::string PeerConnection::apply_offer(const Offer& offer,
     if (section.first_format == "webrtc-datachannel" && !section.is_stopped)
       answers[index].max_message_size = kMaxDataBytes;
   }
-  return format_answer(offer, answers, local_transport_, ++answer_version_);
+  awaits_answer_ = options.is_local_offer;
+  return format_answer(offer, answers, local_transport_, ++answer_version_, options.is_local_offer);
+}
+
+void PeerConnection::continue_session(const SrtpKeys& keys, std::string local_fingerprint,
+                                      uint32_t first_ssrc, RolloverCounts counts) {
+  transport_.set_keys(keys);
+  transport_.get_session().set_rollover_counts(std::move(counts));
+  local_transport_.fingerprint = std::move(local_fingerprint);
+  feedback_ssrc_ = last_send_ssrc_ = first_ssrc;
 }
 
 std::vector<SimulcastStream> PeerConnection::list_simulcast_streams() const {
@@ -145,11 +153,13 @@ void PeerConnection::update_senders(const Offer& offer,
   });
   list_confirmed_streams();
   for (const auto& [source, mid] : subscriptions) {
-    if (senders_.contains(source)) continue;
-    last_send_ssrc_ += 2;
+    const auto entry = senders_.find(source);
+    // The answer to a local offer selects the formats of its new streams.
+    if (entry != senders_.end() && (entry->second.is_confirmed || !awaits_answer_)) continue;
+    const uint32_t ssrc =
+        entry != senders_.end() ? entry->second.stream->get_ssrc() : last_send_ssrc_ += 2;
     senders_[source] = {
-        mid,
-        std::make_unique<SendStream>(offer.get_section(mid), last_send_ssrc_, downlink_, counters_),
+        mid, std::make_unique<SendStream>(offer.get_section(mid), ssrc, downlink_, counters_),
         format_stream_id(source, options)};
     senders_[source].stream->set_accepts_duplicates(options.accepts_duplicates);
   }
@@ -278,7 +288,7 @@ void PeerConnection::handle_rtcp(TimePoint arrival_time, const rtp::RtcpContent&
   // Without its round-trip time, Chromium repeats a NACK only every 100 ms.
   if (content.reference_time) {
     downlink_.send_rtcp(now_,
-                        rtp::RtcpWriter(kFeedbackSsrc, kFeedbackName)
+                        rtp::RtcpWriter(feedback_ssrc_, kFeedbackName)
                             .add_reference_time_reply(*content.reference_time, now_ - arrival_time)
                             .get_datagram());
   }
@@ -340,7 +350,7 @@ void PeerConnection::send_requests_and_reports() {
   request_time_ = kNever;
   for (auto& [mid, receiver] : receivers_) {
     for (ReceiveStream& stream : receiver.layers) {
-      rtp::RtcpWriter writer(kFeedbackSsrc, kFeedbackName);
+      rtp::RtcpWriter writer(feedback_ssrc_, kFeedbackName);
       const size_t empty_size = writer.get_datagram().size();
       stream.handle_timeout(now_, writer);
       request_time_ = std::min(request_time_, stream.get_next_deadline());
@@ -358,13 +368,13 @@ void PeerConnection::send_transport_feedback() {
   feedback_time_ = kNever;
   if (arrivals_.is_empty()) return;
   downlink_.send_rtcp(now_,
-                      rtp::RtcpWriter(kFeedbackSsrc, kFeedbackName)
+                      rtp::RtcpWriter(feedback_ssrc_, kFeedbackName)
                           .add_transport_feedback(last_received_ssrc_, arrivals_.take_feedback())
                           .get_datagram());
 }
 
 void PeerConnection::send_keepalive() {
-  transport_.send_packet(rtp::RtcpWriter(kFeedbackSsrc, kFeedbackName).get_datagram());
+  transport_.send_packet(rtp::RtcpWriter(feedback_ssrc_, kFeedbackName).get_datagram());
 }
 
 void PeerConnection::request_keyframe(TimePoint now, const std::string& mid, size_t layer) {

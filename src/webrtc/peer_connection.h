@@ -40,9 +40,9 @@ struct SubscriptionOptions {
   // The stream id and the track id in a source's msid, instead of the default ones.
   std::map<SourceId, std::pair<std::string, std::string>> media_stream_ids;
   bool accepts_data_channels = false;
-  // For a browser that continues its RTCPeerConnection with another gateway: what that has sent and
-  // received.
-  uint32_t highest_used_ssrc = 0;
+  // Whether the browser gets the result as an offer. Its answer is then applied like an offer.
+  bool is_local_offer = false;
+  // For a browser that continues its RTCPeerConnection: what another gateway has received.
   std::vector<SimulcastStream> simulcast_streams;
 };
 
@@ -79,9 +79,13 @@ class PeerConnection {
   void confirm_answer();
   // Of the offers. The DTLS handshake has to check it.
   const std::string& get_remote_fingerprint() const { return remote_fingerprint_; }
-  void set_local_fingerprint(std::string fingerprint) {
-    local_transport_.fingerprint = std::move(fingerprint);
-  }
+  // Takes the place of the endpoint that has made the handshake. It precedes the first offer. No
+  // SSRC from `first_ssrc` on has been used with `keys`.
+  void continue_session(const SrtpKeys& keys, std::string local_fingerprint, uint32_t first_ssrc,
+                        RolloverCounts counts);
+  uint32_t get_highest_ssrc() const { return last_send_ssrc_ + 1; }
+  // Requires is_connected.
+  RolloverCounts list_rollover_counts() { return transport_.get_session().list_rollover_counts(); }
   // Sorted by SSRC.
   std::vector<SimulcastStream> list_simulcast_streams() const;
   // The DTLS handshake has completed.
@@ -189,12 +193,15 @@ class PeerConnection {
   std::string remote_fingerprint_;
   ExtensionIds extension_ids_;
   uint64_t answer_version_ = 0;
+  // Whether the last description was a local offer.
+  bool awaits_answer_ = false;
   std::map<std::string, Receiver> receivers_;               // By mid
   absl::flat_hash_map<uint32_t, StreamName> stream_names_;  // By SSRC
   std::map<SourceId, Sender> senders_;
   // Indexes of `senders_`. The first fits a few cache lines, and the second is a part of it.
   absl::InlinedVector<std::pair<SourceId, SendStream*>, 12> confirmed_streams_;
   std::vector<SendStream*> video_streams_;
+  uint32_t feedback_ssrc_ = 2;
   uint32_t last_send_ssrc_ = 1000;
   uint32_t last_received_ssrc_ = 0;
 

@@ -21,6 +21,8 @@ class ReplayWindow {
     return index < 0 ? sequence : index;
   }
 
+  uint64_t get_highest_index() const { return highest_index_; }
+
   bool is_unused(uint64_t index) const {
     return index > highest_index_ || (highest_index_ - index < kSize &&
                                       (words_[index / 64 % kWordCount] >> index % 64 & 1) == 0);

@@ -276,12 +276,13 @@ std::string format_direction(const MediaSection& section, const SectionAnswer& a
   return text + fmt::format("a=simulcast:recv {}\r\n", fmt::join(section.rids, ";"));
 }
 
-std::string format_section(const MediaSection& section, const SectionAnswer& answer) {
+std::string format_section(const MediaSection& section, const SectionAnswer& answer,
+                           std::string_view setup) {
   if (answer.max_message_size != 0) {
     return fmt::format(
-        "m=application 9 {} {}\r\nc=IN IP4 0.0.0.0\r\na=mid:{}\r\na=setup:passive\r\n"
+        "m=application 9 {} {}\r\nc=IN IP4 0.0.0.0\r\na=mid:{}\r\na=setup:{}\r\n"
         "a=sctp-port:5000\r\na=max-message-size:{}\r\n",
-        section.protocol, section.first_format, section.mid, answer.max_message_size);
+        section.protocol, section.first_format, section.mid, setup, answer.max_message_size);
   }
   std::vector<int> types;
   std::string attributes;
@@ -307,9 +308,9 @@ std::string format_section(const MediaSection& section, const SectionAnswer& ans
     }
   }
   return fmt::format(
-      "m={} 9 {} {}\r\nc=IN IP4 0.0.0.0\r\na=mid:{}\r\na=setup:passive\r\n"
+      "m={} 9 {} {}\r\nc=IN IP4 0.0.0.0\r\na=mid:{}\r\na=setup:{}\r\n"
       "a=rtcp-mux\r\na=rtcp-rsize\r\n{}{}",
-      section.media, section.protocol, format_list, section.mid, attributes,
+      section.media, section.protocol, format_list, section.mid, setup, attributes,
       format_direction(section, answer));
 }
 
@@ -375,7 +376,7 @@ Offer parse_offer(const std::string& text) {
 }
 
 std::string format_answer(const Offer& offer, std::span<const SectionAnswer> answers,
-                          const LocalTransport& transport, uint64_t version) {
+                          const LocalTransport& transport, uint64_t version, bool is_offer) {
   std::string sections;
   std::string bundle;
   for (size_t index = 0; index < offer.sections.size(); ++index) {
@@ -388,7 +389,7 @@ std::string format_answer(const Offer& offer, std::span<const SectionAnswer> ans
                               section.media, section.protocol, section.first_format, section.mid);
       continue;
     }
-    sections += format_section(section, answers[index]);
+    sections += format_section(section, answers[index], is_offer ? "actpass" : "passive");
     if (bundle.empty()) sections += format_candidates(transport);
     bundle += ' ' + section.mid;
   }

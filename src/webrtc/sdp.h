@@ -92,8 +92,9 @@ struct SectionAnswer {
   size_t max_message_size = 0;
 };
 
-// `answers` has one element per section. `version` increases with each answer.
+// `answers` has one element per section. `version` increases with each answer. With `is_offer`,
+// the result is valid as an offer, to which the browser answers as the DTLS client.
 std::string format_answer(const Offer& offer, std::span<const SectionAnswer> answers,
-                          const LocalTransport& transport, uint64_t version);
+                          const LocalTransport& transport, uint64_t version, bool is_offer = false);
 
 }  // namespace listcast::webrtc

@@ -49,6 +49,14 @@ void SrtpSession::prefetch_outbound_stream(uint32_t ssrc) const {
   backend_->prefetch_outbound_stream(ssrc);
 }
 
+RolloverCounts SrtpSession::list_rollover_counts() const {
+  return backend_->list_rollover_counts();
+}
+
+void SrtpSession::set_rollover_counts(RolloverCounts counts) {
+  backend_->set_rollover_counts(std::move(counts));
+}
+
 void SrtpSession::remove_outbound_stream(uint32_t ssrc) {
   backend_->remove_outbound_stream(ssrc);
 }

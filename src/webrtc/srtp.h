@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <functional>
+#include <map>
 #include <memory>
 
 #include "rtp/packet.h"
@@ -28,6 +29,9 @@ struct SrtpKeys {
   SrtpKey inbound{};
   SrtpKey outbound{};
 };
+
+// How often the sequence numbers of RTP streams have wrapped around, by SSRC. It omits zeros.
+using RolloverCounts = std::map<uint32_t, uint32_t>;
 
 // The space that protect_packet needs after a packet.
 inline constexpr size_t kMaxSrtpTrailerSize = 20;
@@ -57,6 +61,9 @@ class SrtpSession {
   // Both start loading state of outbound RTP into the cache.
   void prefetch_outbound_key() const;
   void prefetch_outbound_stream(uint32_t ssrc) const;
+  // For a session that another endpoint continues. Both require the profile kAesGcm.
+  RolloverCounts list_rollover_counts() const;
+  void set_rollover_counts(RolloverCounts counts);
   // `ssrc` must not be used again.
   void remove_outbound_stream(uint32_t ssrc);
   // Makes room for new SSRCs. A removed one loses its replay protection, so this does nothing while

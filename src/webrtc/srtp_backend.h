@@ -13,6 +13,9 @@ class SrtpBackend {
   virtual size_t unprotect_packet(MutableBytes packet) = 0;
   virtual void prefetch_outbound_key() const {}
   virtual void prefetch_outbound_stream(uint32_t /*ssrc*/) const {}
+  virtual RolloverCounts list_rollover_counts() const { return {}; }
+  // NOLINTNEXTLINE(performance-unnecessary-value-param)
+  virtual void set_rollover_counts(RolloverCounts /*counts*/) {}
   virtual void remove_outbound_stream(uint32_t ssrc) = 0;
   virtual void remove_inbound_stream(uint32_t ssrc) = 0;
 };

@@ -25,6 +25,8 @@ static_assert(kRtcpTrailerSize <= kMaxSrtpTrailerSize);
 
 // Probes and the copies of retransmissions can overtake queued packets of their SSRC.
 constexpr size_t kOutboundWordCount = 4;
+// Allows for 2,000 packets per second during the lifetime of a resumption record.
+constexpr uint64_t kMaxUnlistedRolloverCount = 4;
 
 // RFC 3711, section 4.3.3, for a key derivation rate of 0 and at most one block.
 Block derive_block(const SrtpKey& master, Label label) {
@@ -121,6 +123,18 @@ class GcmBackend final : public SrtpBackend {
   void prefetch_outbound_stream(uint32_t ssrc) const override { outbound_windows_.prefetch(ssrc); }
   void remove_outbound_stream(uint32_t ssrc) override { outbound_windows_.erase(ssrc); }
 
+  RolloverCounts list_rollover_counts() const override {
+    RolloverCounts counts = inherited_counts_ ? *inherited_counts_ : RolloverCounts{};
+    for (const auto& [ssrc, window] : inbound_windows_) {
+      if (const uint32_t count = window.get_highest_index() >> 16) counts[ssrc] = count;
+    }
+    return counts;
+  }
+
+  void set_rollover_counts(RolloverCounts counts) override {
+    inherited_counts_ = std::make_unique<RolloverCounts>(std::move(counts));
+  }
+
   void remove_inbound_stream(uint32_t ssrc) override {
     inbound_windows_.erase(ssrc);
     inbound_rtcp_windows_.erase(ssrc);
@@ -157,6 +171,7 @@ class GcmBackend final : public SrtpBackend {
     const uint32_t ssrc = read_ssrc(packet);
     const auto entry = inbound_windows_.find(ssrc);
     const bool is_known = entry != inbound_windows_.end();
+    if (!is_known && inherited_counts_) return unprotect_inherited_rtp(packet, header_size);
     const uint16_t sequence = read_sequence(packet);
     const uint64_t index = is_known ? entry->second.estimate_index(sequence) : sequence;
     if ((is_known && !entry->second.is_unused(index)) ||
@@ -166,6 +181,24 @@ class GcmBackend final : public SrtpBackend {
     }
     (is_known ? entry->second : inbound_windows_[ssrc]).add_index(index);
     return packet.size() - kTagSize;
+  }
+
+  // The stream may have wrapped around since its rollover count was listed.
+  size_t unprotect_inherited_rtp(MutableBytes packet, size_t header_size) {
+    const uint32_t ssrc = read_ssrc(packet);
+    const uint64_t first_count =
+        inherited_counts_->contains(ssrc) ? inherited_counts_->at(ssrc) : 0;
+    const Bytes ciphertext(packet.begin(), packet.end());
+    for (uint64_t count = first_count; count <= first_count + kMaxUnlistedRolloverCount; ++count) {
+      const uint64_t index = count << 16 | read_sequence(packet);
+      if (inbound_rtp_key_.open(ssrc, index, packet.first(header_size),
+                                packet.subspan(header_size))) {
+        inbound_windows_[ssrc].add_index(index);
+        return packet.size() - kTagSize;
+      }
+      std::ranges::copy(ciphertext, packet.begin());
+    }
+    return 0;
   }
 
   // WebRTC forbids unencrypted SRTCP (RFC 8827, section 6.5).
@@ -197,6 +230,8 @@ class GcmBackend final : public SrtpBackend {
   SessionKey inbound_rtcp_key_;
   // All SSRCs share it. A receiver takes the resulting gaps for loss, which RTCP ignores.
   uint32_t rtcp_index_ = 0;
+  // Null unless the session continues that of another endpoint.
+  std::unique_ptr<const RolloverCounts> inherited_counts_;
 };
 
 }  // namespace

@@ -22,6 +22,8 @@ class SrtpTransport {
 
   void set_keys(const SrtpKeys& keys) { srtp_.emplace(keys); }
   bool is_connected() const { return srtp_.has_value(); }
+  // Requires is_connected.
+  SrtpSession& get_session() { return srtp_.value(); }
 
   // Returns the RTP or RTCP packet in `datagram`, if there is one, as a part of `buffer`.
   ByteView unprotect_datagram(ByteView datagram, InboundBuffer& buffer);

@@ -95,11 +95,11 @@ class BrowserClient(LiveKitClient):
 class NodeClient(LiveKitClient):
     """Its scripts also see `serverSdk`."""
 
-    def __init__(self, packages: Path) -> None:
+    def __init__(self, packages: Path, package: str) -> None:
         # The SDK must reach the test's servers directly.
         environment = {key: text for key, text in os.environ.items() if "proxy" not in key.lower()}
         self.process = start_process(
-            ["node", packages / "node_client.js"],
+            ["node", packages / "node_client.js", package],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             text=True,
@@ -166,15 +166,18 @@ class LiveKitMeeting(Meeting):
         page = self.enter_context(contextlib.closing(ChromiumPage(extra_flags=extra_flags)))
         return BrowserClient(page, self.page_url, **room_options)
 
-    def start_node_client(self) -> NodeClient:
-        return self.enter_context(contextlib.closing(NodeClient(self.packages)))
+    def start_node_client(self, package: str = "@livekit/rtc-node") -> NodeClient:
+        return self.enter_context(contextlib.closing(NodeClient(self.packages, package)))
 
-    def start_load_balancer(self, *gateways: str) -> str:
+    def start_load_balancer(self, *gateways: str, has_version_1: bool = True) -> str:
         """Runs deploy/haproxy-livekit.cfg with a preferred gateway and backups. Returns its URL."""
         nodes = self.cluster.read_nodes("gateway")
         host, port = self.cluster.allocate_hosts(1)[0], self.cluster.first_port
         text = (SOURCE_DIRECTORY / "deploy" / "haproxy-livekit.cfg").read_text()
         text = re.sub(r"(?m)^ +(server|bind) .*\n", "", text) + f"    bind {host}:{port}\n"
+        if not has_version_1:
+            # Each SDK then falls back to two peer connections.
+            text += "    http-request deny deny_status 404 if { path_beg /rtc/v1 }\n"
         for index, name in enumerate(gateways):
             admin_port = nodes[name]["admin_address"].rpartition(":")[2]
             role = "backup" if index > 0 else ""

@@ -200,22 +200,47 @@ def test_reconnection_to_the_same_gateway(call, scenario):
     wait_until(lambda: call.ned.list_texts("ann", scenario) == ["back"])
 
 
-def test_firefox_joins_and_rebuilds_its_connection_at_once(call, tmp_path):
+def test_firefox_joins_and_keeps_its_connection_when_it_reconnects(call, tmp_path):
     with start_firefox(tmp_path / "profile") as page:
         fay = BrowserClient(page, call.page_url)
         fay.connect_room(call.get_url("site-1"), call.create_livekit_token("fay"))
         fay.publish_media()
         fay.wait_for_media("ned")
         call.ned.wait_for_media("fay", "video")
-        # It would keep the keys of its first handshake, until the gateway gives up.
         fay.run_script("window.firstConnection = room.engine.pcManager")
         fay.run_script("await room.simulateScenario('signal-reconnect')")
         wait_until(lambda: fay.list_events("reconnected"))
-        assert fay.run_script("return room.engine.pcManager !== firstConnection")
+        assert fay.run_script("return room.engine.pcManager === firstConnection")
         fay.wait_for_media("ned")
+        call.ned.wait_for_media("fay", "video")
+        call.ned.publish_texts(["welcome"], topic="firefox")
+        wait_until(lambda: fay.list_texts("ned", "firefox") == ["welcome"])
         fay.publish_texts(["back"], topic="firefox")
         wait_until(lambda: call.ned.list_texts("fay", "firefox") == ["back"])
         fay.run_script("await room.disconnect()")
+
+
+def test_version_1_of_the_browser_sdk_joins_and_reconnects(call):
+    """It has protocol 11 and two peer connections, and does not number its packets."""
+    old = call.start_browser_client(isVersion1=True)
+    old.connect_room(call.get_url(), call.create_livekit_token("old"))
+    old.publish_media()
+    send_to_ned = """const destination = [room.getParticipantByIdentity("ned").sid];
+        const payload = new TextEncoder().encode(values[0]);
+        await room.localParticipant.publishData(payload, 0, { destination, topic: "v1" });"""
+    for count, text in enumerate(("first", "second"), 1):
+        if count > 1:
+            old.run_script("await room.simulateScenario('signal-reconnect')")
+        old.run_script(send_to_ned, text)
+        for sender in ("ned", "pat"):
+            old.wait_for_media(sender)
+        call.pat.wait_for_media("old")
+        call.ned.publish_texts([text], topic="v1")
+        wait_until(lambda: len(old.list_texts("ned", "v1")) == count)
+    wait_until(lambda: call.ned.list_texts("old", "v1") == ["first", "second"])
+    assert call.ann.list_texts("old", "v1") == []
+    assert ["old", None] not in call.ann.list_events("participantDisconnected")
+    old.run_script("await room.disconnect()")
 
 
 def test_encrypted_screen_and_camera_follow_their_elements(call):
@@ -256,7 +281,7 @@ def test_refusals_name_their_cause(call):
         await room.connect(values[0], values[1]).then(() => room.disconnect());"""
     token = call.create_livekit_token("eve")
     cases = [
-        (token, {"singlePeerConnection": False}, "single peer connection"),
+        (token[:-4] + "AAAA", {"singlePeerConnection": False}, "invalid_token"),
         (token[:-4] + "AAAA", {}, "invalid_token"),
         (call.create_livekit_token("eve", {"exp": 1_700_000_000}), {}, "expired"),
     ]

@@ -1,7 +1,6 @@
 """The promises to LiveKit's SDKs while nodes fail, checked from the clients' records."""
 
 import contextlib
-import json
 import signal
 import time
 
@@ -14,26 +13,27 @@ GATEWAYS = ("site-0-gateway-0", "site-1-gateway-0")
 SEND_COUNTER_SCRIPT = """
     let count = 0;
     const send = () => room.localParticipant.publishData(
-        new TextEncoder().encode(String(count++)), { reliable: true, topic: "counter" });
-    const timer = setInterval(() => send().catch(() => {}), 50);
+        new TextEncoder().encode(String(count++)), { reliable: true, topic: values[0] });
+    const timer = setInterval(() => send().catch(() => {}), 20);
     globalThis.stopCounter = () => (clearInterval(timer), count);"""
 
 
 @pytest.fixture
-def call(make_cluster, tmp_path, livekit_packages):
+def call(request, make_cluster, tmp_path, livekit_packages):
     """livekit-client (ann) and rtc-node (ned) behind a load balancer, and wes elsewhere."""
-    cluster = make_cluster(site_count=2, gateways_per_site=1)
+    connection_count, package = getattr(request, "param", (1, "@livekit/rtc-node"))
+    cluster = make_cluster(site_count=3, gateways_per_site=1)
     cluster.start_all()
     with LiveKitMeeting(cluster, tmp_path.name, livekit_packages) as meeting:
-        url = meeting.start_load_balancer(*GATEWAYS)
+        url = meeting.start_load_balancer(*GATEWAYS, has_version_1=connection_count == 1)
         meeting.clients = {
-            "ann": meeting.start_browser_client(),
-            "ned": meeting.start_node_client(),
+            "ann": meeting.start_browser_client(singlePeerConnection=connection_count == 1),
+            "ned": meeting.start_node_client(package),
             "wes": meeting.start_node_client(),
         }
         for identity, client in meeting.clients.items():
             token = meeting.create_livekit_token(identity)
-            client.connect_room(meeting.get_url("site-1") if identity == "wes" else url, token)
+            client.connect_room(meeting.get_url("site-2") if identity == "wes" else url, token)
             client.publish_media()
         wait_for_all_media(meeting)
         yield meeting
@@ -64,37 +64,56 @@ def signal_directory(call, signal_number):
         call.cluster.processes[name].send_signal(signal_number)
 
 
-@pytest.mark.parametrize(
-    "signal_number, has_directory, limit",
-    [(signal.SIGKILL, False, 2), (signal.SIGSTOP, True, 4), (signal.SIGTERM, True, 2)],
-    ids=["killed_without_directory", "paused", "drained"],
-)
-def test_clients_continue_at_another_gateway(call, signal_number, has_directory, limit):
+def check_gateway_fault(call, gateway, signal_number, gap_limit, has_directory=True, senders=None):
+    """The senders, by default all, number messages while ann and ned have to leave `gateway`."""
+    senders = senders or list(call.clients)
+    topic = signal_number.name
+    for name in senders:
+        call.clients[name].run_script(SEND_COUNTER_SCRIPT, topic)
     for client in call.clients.values():
-        client.run_script(SEND_COUNTER_SCRIPT)
+        client.run_script("record.events.length = 0")
     time.sleep(1.5)  # A record follows a change within a second.
     if not has_directory:
         signal_directory(call, signal.SIGSTOP)
     start_time = time.time()
-    call.cluster.processes[GATEWAYS[0]].send_signal(signal_number)
+    call.cluster.processes[gateway].send_signal(signal_number)
     for identity in ("ann", "ned"):
         wait_until(lambda: call.clients[identity].list_events("reconnected"))
-    call.cluster.processes[GATEWAYS[0]].send_signal(signal.SIGCONT)
-    assert max(measure_gaps(call, start_time).values()) <= limit
+    call.cluster.processes[gateway].send_signal(signal.SIGCONT)
+    assert max(measure_gaps(call, start_time).values()) <= gap_limit
 
-    counts = {name: call.clients[name].run_script("return stopCounter()") for name in call.clients}
-    for sender, receiver in list_flows(call):
-        client = call.clients[receiver]
-        wait_until(lambda: str(counts[sender] - 1) in client.list_texts(sender, "counter"))
-        numbers = [int(text) for text in client.list_texts(sender, "counter")]
-        assert numbers == sorted(set(numbers))
-        if sender == "wes":
-            assert len(numbers) == counts[sender]
-        else:
-            failures = call.clients[sender].list_texts("", "listcast.data_failure")
-            assert {"reason": "interrupted"} in map(json.loads, failures)
+    counts = {name: call.clients[name].run_script("return stopCounter()") for name in senders}
+    for client in call.clients.values():
         assert client.list_events("participantDisconnected") == []
         assert client.list_events("trackUnpublished") == []
+    for sender, receiver in (flow for flow in list_flows(call) if flow[0] in senders):
+        client = call.clients[receiver]
+        wait_until(lambda: str(counts[sender] - 1) in client.list_texts(sender, topic))
+        assert client.list_texts(sender, topic) == list(map(str, range(counts[sender])))
+        times = client.list_media_times(sender, "data", start_time - 1)
+        gap = max(later - earlier for earlier, later in zip(times, times[1:]))
+        print(f"{topic}: data from {sender} to {receiver} has paused for {gap:.2f} s")
+
+
+@pytest.mark.parametrize(
+    "call",
+    [(1, "@livekit/rtc-node"), (2, "@livekit/rtc-node")],
+    indirect=True,
+    ids=["one_connection", "two_connections"],
+)
+def test_clients_continue_at_another_gateway_and_lose_no_message(call):
+    first, second = GATEWAYS
+    check_gateway_fault(call, first, signal.SIGSTOP, gap_limit=4)
+    check_gateway_fault(call, second, signal.SIGTERM, gap_limit=2)
+    assert call.cluster.wait_for_exit(second) == 0
+    call.cluster.start_node(second)
+    check_gateway_fault(call, first, signal.SIGKILL, gap_limit=2, has_directory=False)
+
+
+@pytest.mark.parametrize("call", [(2, "rtc-node-0")], indirect=True, ids=["rtc_node_0"])
+def test_older_native_sdk_continues_at_another_gateway(call):
+    """Its libwebrtc is as old as that of many phone apps, and it does not number its packets."""
+    check_gateway_fault(call, GATEWAYS[0], signal.SIGKILL, gap_limit=2, senders=["ned"])
 
 
 def test_relay_failures_cost_under_a_second_and_joins_are_refused_without_the_directory(call):

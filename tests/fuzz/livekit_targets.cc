@@ -9,6 +9,7 @@
 #include "tests/fuzz/fuzz_target.h"
 #include "tests/support/livekit_join_request.h"
 #include "tests/support/webrtc_offer.h"
+#include "webrtc/dtls_records.h"
 
 namespace listcast::fuzz {
 namespace {
@@ -29,6 +30,7 @@ void read_connect_request(ByteView input) {
   const std::string text(as_text(input));
   try {
     check_property(livekit::parse_access_token(text).jwt.size() <= text.size(), "a JWT is a part");
+    if (text.size() < 16) livekit::parse_join_query({{"protocol", text}, {"reconnect", text}});
     livekit::parse_join_request(absl::Base64Escape(text));
   } catch (const std::invalid_argument& error) {
     check_property(*error.what() != 0, "an error has a message");
@@ -63,6 +65,7 @@ void apply_signal_requests(ByteView input) {
     if (!request.ParseFromArray(part.data(), part.size())) return;
     try {
       if (request.has_add_track()) publications.add_track({}, 1, request.add_track());
+      publications.bind_late_tracks();
     } catch (const gateway::SignalingError& error) {
       check_property(!error.get_code().empty(), "an error has a code");
     }
@@ -120,6 +123,9 @@ void receive_sctp_chunks(ByteView input) {
   const auto read_tsn = [](const Bytes& packet) {
     return __builtin_bswap32(ByteReader(ByteView(packet).subspan(kTsnOffset)).read<uint32_t>());
   };
+  sctp::DataChannels successor([](ByteView) {}, sctp::kPort, kMaxMessageSize);
+  successor.add_channel(2, "a");
+  successor.continue_association(server.get_association().get_checkpoint().value());
   split_parts(input, [&](ByteView part) {
     Bytes packet(model.begin(), model.begin() + kHeaderSize);
     packet.insert(packet.end(), part.begin(), part.end());
@@ -127,12 +133,26 @@ void receive_sctp_chunks(ByteView input) {
       const uint32_t tsn = __builtin_bswap32(read_tsn(model) + read_tsn(packet));
       ByteWriter(MutableBytes(packet).subspan(kTsnOffset)).write(tsn);
     }
-    server.get_association().handle_packet({}, packet);
-    while (const auto message = server.receive_message({})) {
-      check_property(message->payload.size() <= kMaxMessageSize, "a message is limited");
-      server.send_message({}, *message, true);
+    for (sctp::DataChannels* channels : {&server, &successor}) {
+      channels->get_association().handle_packet({}, packet);
+      while (const auto message = channels->receive_message({})) {
+        check_property(message->payload.size() <= kMaxMessageSize, "a message is limited");
+        channels->send_message({}, *message, true);
+      }
+      channels->get_association().handle_timeout({});
     }
   });
+}
+
+std::vector<Bytes> make_dtls_records() {
+  return {webrtc::DtlsRecordLayer({}, 0, 1).seal_record(as_bytes("data"))};
+}
+
+void open_dtls_records(ByteView input) {
+  webrtc::DtlsRecordLayer layer({}, 0, 1);
+  for (const Bytes& data : layer.open_records(input))
+    check_property(data.size() < input.size(), "data is a part of its record");
+  check_property(layer.open_records(input).empty(), "a record is accepted once");
 }
 
 std::vector<Bytes> make_data_frames() {
@@ -181,6 +201,7 @@ const bool kIsRegistered =
     register_target("livekit_connect", {make_connect_requests, read_connect_request}) &&
     register_target("livekit_requests", {make_signal_requests, apply_signal_requests}) &&
     register_target("sctp", {make_sctp_chunks, receive_sctp_chunks}) &&
+    register_target("dtls_records", {make_dtls_records, open_dtls_records}) &&
     register_target("data_frames", {make_data_frames, receive_data_frames});
 
 }  // namespace

@@ -114,6 +114,14 @@ void DataExchange::confirm_message(MemberId sender, uint64_t message_id) {
   if (!std::exchange(entry->second.needs_acknowledgement, true)) next_deadline_ = {};
 }
 
+void DataExchange::handle_peer_state() {
+  next_deadline_ = channels_.empty() ? kNever : TimePoint{};
+  for (auto& [member, channel] : channels_) {
+    if (peers_.find_peer(member)->channel.get_peer_epoch() > channel.sender.get_receiver_epoch())
+      channel.sender.restart_retransmission();
+  }
+}
+
 void DataExchange::remove_peer(const Peer& peer) {
   readable_senders_.erase(peer.member.id);
   if (auto entry = channels_.extract(peer.member.id))

@@ -27,8 +27,8 @@ class DataExchange {
   // Returns the next DataMessage or DataResult.
   std::optional<Event> poll_event();
   void confirm_message(MemberId sender, uint64_t message_id);
-  // The first state of a peer shows that it can be reached.
-  void handle_peer_state() { next_deadline_ = channels_.empty() ? kNever : TimePoint{}; }
+  // The first state of a peer, and of each of its epochs, shows that it can be reached.
+  void handle_peer_state();
   void remove_peer(const Peer& peer);
   // Sends what the rate limit allows, and returns the results of all messages.
   std::deque<DataResult> finish_messages(TimePoint now);

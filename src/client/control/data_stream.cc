@@ -78,6 +78,11 @@ void DataSender::observe_epoch(uint64_t epoch) {
   if (reliable_messages_.empty()) receiver_epoch_ = std::max(receiver_epoch_, epoch);
 }
 
+void DataSender::restart_retransmission() {
+  retransmission_timeout_ = {};
+  attempt_count_ = 0;
+}
+
 TimePoint DataSender::get_expiry() const {
   return reliable_messages_.empty() ? kNever : confirmation_time_ + kDataConfirmationTimeout;
 }

@@ -41,6 +41,8 @@ class DataSender {
   // `epoch` is that of the receiver's state. It applies only while nothing is unconfirmed.
   void observe_epoch(uint64_t epoch);
   uint64_t get_receiver_epoch() const { return receiver_epoch_; }
+  // Ends the current timeout, and the backoff.
+  void restart_retransmission();
   // Returns the next fragment. Reliable and lossy ones alternate.
   std::optional<proto::DataFrame> poll_frame(TimePoint now, Duration round_trip_time);
   // Of poll_frame. A value in the past means that a frame is ready.

@@ -12,17 +12,20 @@
 namespace listcast::gateway {
 namespace {
 
-constexpr const char* kReliableLabel = "_reliable";
-constexpr const char* kLossyLabel = "_lossy";
 // From LiveKit's protocol 18 on, clients use these without DCEP.
 constexpr uint16_t kReliableStreamId = 100;
 constexpr uint16_t kLossyStreamId = 101;
-// Its payload is a DataPacket other than a UserPacket, such as a stream's chunk or an RPC.
-constexpr std::string_view kPacketTopic = "lk.packet";
+// With two peer connections, the gateway opens these. A DTLS server uses odd ids.
+constexpr uint16_t kOpenedReliableStreamId = 1;
+constexpr uint16_t kOpenedLossyStreamId = 3;
 constexpr const char* kChatTopic = "lk-chat-topic";
 constexpr const char* kFailureTopic = "listcast.data_failure";
-// Beyond it, the gateway's own notices and lossy messages are dropped.
+// Beyond it, the backend's messages and chat texts are dropped, and one report replaces all others.
 constexpr size_t kMaxWaitingCount = 4096;
+// Leaves room for senders that have left.
+constexpr size_t kMaxReceiveStateCount = 256;
+// Limits the rate of refreshed tokens.
+constexpr Duration kSafeStateDelay = 1s;
 
 // A client drops a sender's packet unless this has increased, so it gets none twice when it moves.
 // Returns 0, which it always accepts, for an id that does not fit.
@@ -46,42 +49,162 @@ std::string serialize_packet(lk::DataPacket packet, uint32_t sender_id,
   // The backend is no participant.
   if (sender_id != 0) packet.set_participant_sid(livekit::format_participant_sid(sender_id));
   packet.set_participant_identity(sender_identity);
+  // Older SDKs read only these.
+  if (packet.has_user()) {
+    packet.mutable_user()->set_participant_sid(packet.participant_sid());
+    packet.mutable_user()->set_participant_identity(sender_identity);
+  }
   return packet.SerializeAsString();
+}
+
+// A client answers it with an acknowledgement and an error, which its application does not see.
+std::string make_rpc_request() {
+  lk::DataPacket packet;
+  packet.mutable_rpc_request()->set_id(kGatewayIdentity);
+  return serialize_packet(std::move(packet), 0, kGatewayIdentity);
+}
+
+auto create_transports(const LiveKitDataBridge::Options& options, auto transports) {
+  const auto add_transport = [&](ConnectionRole role) {
+    transports.emplace_back(std::bind_front(options.send_packet, role));
+  };
+  add_transport(ConnectionRole::kMain);
+  if (options.has_uplink_connection) add_transport(ConnectionRole::kUplink);
+  return transports;
 }
 
 }  // namespace
 
-LiveKitDataBridge::LiveKitDataBridge(client::ClientCore& core, uint32_t connection_index,
-                                     sctp::Association::Sink sink)
+LiveKitDataBridge::LiveKitDataBridge(client::ClientCore& core, Options options)
     : core_(core),
-      connection_index_(connection_index),
-      channels_(std::move(sink), sctp::kPort, kMaxDataBytes) {
-  channels_.add_channel(kReliableStreamId, kReliableLabel);
-  channels_.add_channel(kLossyStreamId, kLossyLabel);
+      options_(std::move(options)),
+      transports_(create_transports(options_, std::deque<Transport>())),
+      input_(core, transports_.back().channels, options_.connection_index,
+             [this](const nlohmann::json& fields) { report_failure(fields); }) {
+  transports_.back().channels.add_channel(kReliableStreamId, kReliableLabel);
+  transports_.back().channels.add_channel(kLossyStreamId, kLossyLabel);
+  const livekit::state::DataState& state = options_.state;
+  const bool lacks_first_packet = options_.needs_first_packet && !state.has_reliable_packets();
+  if (lacks_first_packet) waiting_deliveries_.push_back({make_rpc_request()});
+  const ConnectionRole input_role{options_.has_uplink_connection};
+  if (state.may_lose_messages() ||
+      (options_.is_resumed && (lacks_first_packet || !find_checkpoint(input_role)))) {
+    report_failure({{"reason", "interrupted"}});
+  }
+}
+
+LiveKitDataBridge::Transport& LiveKitDataBridge::get_transport(ConnectionRole role) {
+  return transports_.at(to_integer(role));
+}
+
+std::optional<sctp::Checkpoint> LiveKitDataBridge::find_checkpoint(ConnectionRole role) const {
+  const auto entry = options_.state.associations().find(to_integer(role));
+  if (entry == options_.state.associations().end()) return std::nullopt;
+  const livekit::state::Association& saved = entry->second;
+  return sctp::Checkpoint{saved.peer_tag(), saved.peer_initial_tsn(), saved.received_position(),
+                          saved.acknowledged_tsn(), saved.sent_count()};
+}
+
+livekit::state::DataState LiveKitDataBridge::describe_state() const {
+  livekit::state::DataState state = options_.state;
+  for (auto& [index, saved] : *state.mutable_associations()) {
+    if (index >= transports_.size()) continue;
+    const auto checkpoint = transports_[index].channels.get_association().get_checkpoint();
+    if (!checkpoint) continue;
+    saved.set_peer_tag(checkpoint->peer_tag);
+    saved.set_peer_initial_tsn(checkpoint->peer_initial_tsn);
+    saved.set_received_position(checkpoint->received_position);
+    saved.set_acknowledged_tsn(checkpoint->acknowledged_tsn);
+    saved.set_sent_count(checkpoint->sent_count);
+  }
+  return state;
+}
+
+void LiveKitDataBridge::update_state(TimePoint now) {
+  livekit::state::DataState& state = options_.state;
+  const auto summarize_state = [&] {
+    return std::tuple(state.associations_size(), state.has_reliable_packets(),
+                      state.has_numbered_packets(), state.may_lose_messages());
+  };
+  const auto previous_summary = summarize_state();
+  for (uint32_t index = 0; index < transports_.size(); ++index) {
+    const sctp::Association& association = transports_[index].channels.get_association();
+    // The next gateway assumes that the client knows the two channels that this one opens.
+    const uint64_t opened_count = index + 1 < transports_.size() ? 2 : 0;
+    if (association.is_established() && association.get_acknowledged_count() >= opened_count)
+      (*state.mutable_associations())[index];
+  }
+  if (input_.has_reliable_packets()) state.set_has_reliable_packets(true);
+  if (input_.has_numbered_packets()) state.set_has_numbered_packets(true);
+  if (input_.has_released_messages() || pending_report_count_ > 0) {
+    state.set_may_lose_messages(true);
+    safe_time_ = kNever;
+  } else if (now >= safe_time_) {
+    state.set_may_lose_messages(false);
+    safe_time_ = kNever;
+  } else if (state.may_lose_messages()) {
+    safe_time_ = std::min(safe_time_, now + kSafeStateDelay);
+  }
+  if (summarize_state() != previous_summary) options_.save_state();
 }
 
 void LiveKitDataBridge::restore_channels(const lk::SyncState& state) {
   for (const lk::DataChannelInfo& channel : state.data_channels()) {
-    if (channel.id() < sctp::kStreamCount) channels_.add_channel(channel.id(), channel.label());
+    if (channel.id() < sctp::kStreamCount && channel.target() == lk::PUBLISHER)
+      transports_.back().channels.add_channel(channel.id(), channel.label());
+  }
+  for (const lk::DataChannelReceiveState& entry : state.datachannel_receive_states()) {
+    if (received_sequences_.size() < kMaxReceiveStateCount)
+      received_sequences_[entry.publisher_sid()] = entry.last_seq();
   }
 }
 
-void LiveKitDataBridge::start_association(TimePoint now) {
-  is_started_ = true;
-  handle_tick(now);
+void LiveKitDataBridge::start_association(TimePoint now, ConnectionRole role) {
+  Transport& transport = get_transport(role);
+  transport.is_started = true;
+  if (const std::optional<sctp::Checkpoint> checkpoint = find_checkpoint(role)) {
+    if (&transport != &transports_.back()) {
+      transport.channels.add_channel(kOpenedReliableStreamId, kReliableLabel);
+      transport.channels.add_channel(kOpenedLossyStreamId, kLossyLabel);
+    }
+    transport.channels.continue_association(*checkpoint);
+  }
+  handle_timeout(now);
 }
 
-void LiveKitDataBridge::handle_packet(TimePoint now, ByteView packet) {
-  channels_.get_association().handle_packet(now, packet);
-  read_packets(now);
-  write_packets(now);
+void LiveKitDataBridge::handle_packet(TimePoint now, ConnectionRole role, ByteView packet) {
+  Transport& transport = get_transport(role);
+  if (!transport.is_started) return;
+  transport.channels.get_association().handle_packet(now, packet);
+  handle_timeout(now);
 }
 
-void LiveKitDataBridge::handle_tick(TimePoint now) {
-  if (!is_started_) return;
-  channels_.get_association().handle_timeout(now);
-  if (blocked_submission_) read_packets(now);
+void LiveKitDataBridge::handle_timeout(TimePoint now) {
+  input_.read_packets(now);
+  // A client sends only DCEP where it does not publish.
+  while (options_.has_uplink_connection && transports_.front().channels.receive_message(now)) {
+  }
   write_packets(now);
+  // The token precedes the acknowledgements that depend on it.
+  update_state(now);
+  for (Transport& transport : transports_) {
+    if (transport.is_started) transport.channels.get_association().handle_timeout(now);
+  }
+}
+
+TimePoint LiveKitDataBridge::get_next_deadline() const {
+  TimePoint deadline = std::min(input_.get_next_deadline(), safe_time_);
+  for (const Transport& transport : transports_) {
+    if (transport.is_started)
+      deadline = std::min(deadline, transport.channels.get_association().get_next_deadline());
+  }
+  return deadline;
+}
+
+bool LiveKitDataBridge::has_failed() const {
+  return std::ranges::any_of(transports_, [](const Transport& transport) {
+    return transport.channels.get_association().is_closed();
+  });
 }
 
 void LiveKitDataBridge::deliver_message(TimePoint now, const DataMessage& message) {
@@ -107,7 +230,8 @@ void LiveKitDataBridge::deliver_message(TimePoint now, const DataMessage& messag
           std::ranges::find(waiting_deliveries_, message.sender_id, &Delivery::sender_id));
     write_packets(now);
   } else if (waiting_deliveries_.empty()) {
-    channels_.send_message(now, {kLossyLabel, std::move(bytes)}, /*is_reliable=*/false);
+    transports_.front().channels.send_message(now, {kLossyLabel, std::move(bytes)},
+                                              /*is_reliable=*/false);
   }
 }
 
@@ -121,23 +245,17 @@ void LiveKitDataBridge::deliver_text(TimePoint now, WallTime wall_time,
 }
 
 void LiveKitDataBridge::handle_result(TimePoint now, const DataResult& result) {
-  const auto entry = sequences_and_topics_.extract(result.message_id);
-  if (entry && !result.unconfirmed_recipients.empty()) {
-    report_failure(now, {{"reason", "unconfirmed"},
-                         {"sequence", entry.mapped().first},
-                         {"topic", entry.mapped().second},
-                         {"recipients", result.unconfirmed_recipients}});
-  }
-  if (blocked_submission_) read_packets(now);
+  input_.handle_result(now, result);
+  handle_timeout(now);
 }
 
-void LiveKitDataBridge::report_interruption(TimePoint now) {
-  report_failure(now, {{"reason", "interrupted"}});
-}
-
-void LiveKitDataBridge::report_failure(TimePoint now, const nlohmann::json& fields) {
-  queue_delivery(
-      now, {make_user_packet(kFailureTopic, http::serialize_json(fields)).SerializeAsString()});
+void LiveKitDataBridge::report_failure(const nlohmann::json& fields) {
+  const bool is_full = waiting_deliveries_.size() >= kMaxWaitingCount;
+  const std::string text = is_full ? R"({"reason":"interrupted"})" : http::serialize_json(fields);
+  std::string packet = make_user_packet(kFailureTopic, text).SerializeAsString();
+  if (is_full && std::ranges::count(waiting_deliveries_, packet, &Delivery::packet) > 0) return;
+  waiting_deliveries_.push_back({.packet = std::move(packet), .is_failure_report = true});
+  ++pending_report_count_;
 }
 
 void LiveKitDataBridge::erase_delivery(const std::deque<Delivery>::iterator& delivery) {
@@ -152,66 +270,33 @@ void LiveKitDataBridge::queue_delivery(TimePoint now, Delivery delivery) {
   write_packets(now);
 }
 
-void LiveKitDataBridge::read_packets(TimePoint now) {
-  while (true) {
-    if (!blocked_submission_) {
-      const std::optional<sctp::ChannelMessage> message = channels_.receive_message(now);
-      if (!message) return;
-      blocked_submission_ = read_submission(*message);
-      if (!blocked_submission_) continue;
-    }
-    const auto& [payload, options, sequence] = *blocked_submission_;
-    // The same packet gets the same id at the next gateway, so its receivers drop a repetition.
-    const uint64_t id = sequence == 0 ? 0 : uint64_t{connection_index_} << 32 | sequence;
-    const DataSendResult result = core_.send_data(now, as_bytes(payload), options, id);
-    if (result.error == ErrorCode::kQueueFull) return;
-    if (options.is_reliable && result.error == ErrorCode::kOk) {
-      sequences_and_topics_[result.message_id] = {sequence, options.topic};
-    } else if (options.is_reliable) {
-      report_failure(now, {{"reason", to_string(result.error)},
-                           {"sequence", sequence},
-                           {"topic", options.topic.substr(0, kMaxDataTopicBytes)}});
-    }
-    blocked_submission_.reset();
-  }
-}
-
-std::optional<LiveKitDataBridge::Submission> LiveKitDataBridge::read_submission(
-    const sctp::ChannelMessage& message) {
-  lk::DataPacket packet;
-  if ((message.label != kReliableLabel && message.label != kLossyLabel) ||
-      !packet.ParseFromString(message.payload)) {
-    return std::nullopt;
-  }
-  const bool is_reliable = message.label == kReliableLabel;
-  const uint32_t sequence = is_reliable ? packet.sequence() : 0;
-  if (sequence != 0 && sequence <= last_sequence_) return std::nullopt;
-  last_sequence_ = std::max(last_sequence_, sequence);
-  const auto& recipients = packet.destination_identities().empty()
-                               ? packet.user().destination_identities()
-                               : packet.destination_identities();
-  const bool is_user_packet = packet.has_user();
-  return Submission{is_user_packet ? packet.user().payload() : message.payload,
-                    {is_user_packet ? packet.user().topic() : std::string(kPacketTopic),
-                     {recipients.begin(), recipients.end()},
-                     is_reliable},
-                    sequence};
-}
-
 void LiveKitDataBridge::write_packets(TimePoint now) {
-  const sctp::Association& association = channels_.get_association();
+  sctp::DataChannels& channels = transports_.front().channels;
+  const sctp::Association& association = channels.get_association();
+  if (association.is_established() && !channels.has_channel(kReliableLabel)) {
+    channels.open_channel(now, kOpenedLossyStreamId, kLossyLabel, /*is_reliable=*/false);
+    channels.open_channel(now, kOpenedReliableStreamId, kReliableLabel, /*is_reliable=*/true);
+  }
   while (!waiting_deliveries_.empty()) {
     Delivery& delivery = waiting_deliveries_.front();
-    if (!channels_.send_message(now, {kReliableLabel, delivery.packet}, /*is_reliable=*/true))
+    const auto received =
+        received_sequences_.find(livekit::format_participant_sid(delivery.sender_id));
+    const uint32_t sequence = compress_message_id(delivery.message_id);
+    const bool is_repeated =
+        received != received_sequences_.end() && sequence != 0 && sequence <= received->second;
+    if (!is_repeated &&
+        !channels.send_message(now, {kReliableLabel, delivery.packet}, /*is_reliable=*/true)) {
       break;
-    unacknowledged_deliveries_.emplace_back(association.get_sent_count(),
-                                            Delivery{"", delivery.sender_id, delivery.message_id});
+    }
+    delivery.packet = std::string();
+    unacknowledged_deliveries_.emplace_back(association.get_sent_count(), delivery);
     erase_delivery(waiting_deliveries_.begin());
   }
   while (!unacknowledged_deliveries_.empty()) {
     const auto& [count, delivery] = unacknowledged_deliveries_.front();
     if (count > association.get_acknowledged_count()) break;
     core_.confirm_data(delivery.sender_id, delivery.message_id);
+    pending_report_count_ -= delivery.is_failure_report;
     unacknowledged_deliveries_.pop_front();
   }
 }

@@ -1,39 +1,63 @@
 #pragma once
 
 #include <deque>
-#include <nlohmann/json_fwd.hpp>
 
-#include "client/client_core.h"
+#include "gateway/livekit/data_input.h"
 #include "gateway/livekit/publications.h"
 #include "gateway/signaling_events.h"
-#include "sctp/data_channels.h"
+#include "livekit/reconnection.pb.h"
 
 namespace listcast::gateway {
 
-// Carries data messages between a LiveKit client's data channels and its client core.
+// Carries data messages between a LiveKit client's data channels and its client core. The SCTP
+// associations outlast a change of gateway (journal/data-messages.md).
 class LiveKitDataBridge {
  public:
-  // `core` outlives the bridge's last call. See ReconnectionState for `connection_index`.
-  LiveKitDataBridge(client::ClientCore& core, uint32_t connection_index,
-                    sctp::Association::Sink sink);
+  struct Options {
+    // See ReconnectionState.
+    uint32_t connection_index = 0;
+    // Of the earlier gateway.
+    livekit::state::DataState state;
+    bool is_resumed = false;
+    bool has_uplink_connection = false;
+    // Whether to make the client send a reliable packet at once.
+    bool needs_first_packet = false;
+    std::function<void(ConnectionRole role, ByteView packet)> send_packet;
+    // The client needs a token with the result of describe_state.
+    std::function<void()> save_state;
+  };
 
-  // For channels that the client has opened with an earlier gateway.
+  // `core` outlives the bridge's last call.
+  LiveKitDataBridge(client::ClientCore& core, Options options);
+
+  // For what the client has opened with an earlier gateway, and received from it.
   void restore_channels(const lk::SyncState& state);
   // DTLS is connected. Until then, messages for the client wait.
-  void start_association(TimePoint now);
-  void handle_packet(TimePoint now, ByteView packet);
+  void start_association(TimePoint now, ConnectionRole role);
+  void handle_packet(TimePoint now, ConnectionRole role, ByteView packet);
   void deliver_message(TimePoint now, const DataMessage& message);
   // Shows the chat of Listcast's browser client in LiveKit's components.
   void deliver_text(TimePoint now, WallTime wall_time, const IncomingMessage& message);
   void handle_result(TimePoint now, const DataResult& result);
-  // Tells the client that messages to its earlier gateway may be lost.
-  void report_interruption(TimePoint now);
-  void handle_tick(TimePoint now);
-  bool has_sent_reliable_data() const { return last_sequence_ != 0; }
+  // See LiveKitDataInput.
+  void prepare_migration() { input_.prepare_migration(); }
+  void stop_acknowledgements() { input_.stop_acknowledgements(); }
+  void handle_timeout(TimePoint now);
+  TimePoint get_next_deadline() const;
+
+  livekit::state::DataState describe_state() const;
   size_t get_waiting_count() const { return waiting_deliveries_.size(); }
-  bool has_failed() const { return channels_.get_association().is_closed(); }
+  bool has_failed() const;
 
  private:
+  struct Transport {
+    explicit Transport(sctp::Association::Sink sink)
+        : channels(std::move(sink), sctp::kPort, kMaxDataBytes) {}
+
+    sctp::DataChannels channels;
+    bool is_started = false;
+  };
+
   struct Delivery {
     std::string packet;
     // Both are 0 unless the client's acknowledgement confirms a message of the core.
@@ -41,39 +65,35 @@ class LiveKitDataBridge {
     uint64_t message_id = 0;
     // At most those of the message in its sender's window.
     size_t fragment_count = 0;
+    bool is_failure_report = false;
   };
 
-  struct Submission {
-    std::string payload;
-    DataOptions options;
-    // The client's number of a reliable packet.
-    uint32_t sequence = 0;
-  };
-
-  // Returns nothing for a packet that is invalid or repeated.
-  std::optional<Submission> read_submission(const sctp::ChannelMessage& message);
+  Transport& get_transport(ConnectionRole role);
+  std::optional<sctp::Checkpoint> find_checkpoint(ConnectionRole role) const;
   void erase_delivery(const std::deque<Delivery>::iterator& delivery);
   void queue_delivery(TimePoint now, Delivery delivery);
-  void report_failure(TimePoint now, const nlohmann::json& fields);
-  void read_packets(TimePoint now);
+  void report_failure(const nlohmann::json& fields);
   void write_packets(TimePoint now);
+  void update_state(TimePoint now);
 
   client::ClientCore& core_;
-  const uint32_t connection_index_;
-  sctp::DataChannels channels_;
-  bool is_started_ = false;
-  // Of the client's reliable packets.
-  uint32_t last_sequence_ = 0;
+  // Its state is the last saved one.
+  Options options_;
+  // By ConnectionRole. The first sends to the client, and the last receives from it.
+  std::deque<Transport> transports_;
+  LiveKitDataInput input_;
   // Reliable ones that wait for the association.
   std::deque<Delivery> waiting_deliveries_;
   // Their sum, by sender.
   std::map<uint32_t, size_t> waiting_fragment_counts_;
+  // What the client had when it reconnected, by participant sid. Some SDKs drop no repetition.
+  std::map<std::string, uint32_t> received_sequences_;
   // With the association's count of messages up to each.
   std::deque<std::pair<uint64_t, Delivery>> unacknowledged_deliveries_;
-  // The core's queue is full. Nothing more is read meanwhile, which stops the client.
-  std::optional<Submission> blocked_submission_;
-  // Of the reliable messages without a result, by id.
-  std::map<uint64_t, std::pair<uint32_t, std::string>> sequences_and_topics_;
+  // Of the failure reports that the client has not acknowledged.
+  size_t pending_report_count_ = 0;
+  // When DataState.may_lose_messages becomes false.
+  TimePoint safe_time_ = kNever;
 };
 
 }  // namespace listcast::gateway

@@ -1,5 +1,7 @@
 #include "gateway/livekit/livekit_api.h"
 
+#include <fmt/format.h>
+
 #include "admin/admin_server.h"
 #include "auth/token.h"
 #include "gateway/livekit/livekit_signaling.h"
@@ -11,11 +13,14 @@ namespace {
 
 // The directory decides on a token that has expired more recently.
 constexpr Duration kClockTolerance = 2min;
+// The first with a ReconnectResponse, of early 2023.
+constexpr int kMinProtocolVersion = 8;
 
 struct ConnectRequest {
   livekit::AccessToken token;
   std::string call_name;
   lk::JoinRequest join;
+  bool has_two_connections = false;
 };
 
 // Throws HttpError. SDKs show the message only with status 401 or 403, and do not try again then.
@@ -23,22 +28,24 @@ ConnectRequest read_connect_request(const GatewayConfig& config, const http::Htt
   const std::string bearer_token(admin::get_bearer_token(request));
   if (bearer_token.empty() && !request.query.contains("access_token"))
     throw http::HttpError(401, "the request has no access_token");
-  if (request.path_parameters.at(0).empty() || !request.query.contains("join_request")) {
-    throw http::HttpError(403,
-                          "this server supports only LiveKit's single peer connection mode "
-                          "(/rtc/v1); update the SDK, or enable that mode");
-  }
-  ConnectRequest result;
+  ConnectRequest result{.has_two_connections = !request.query.contains("join_request")};
   try {
     result.token = livekit::parse_access_token(
         bearer_token.empty() ? request.query.at("access_token") : bearer_token);
-    result.join = livekit::parse_join_request(request.query.at("join_request"));
-    // livekit-client leaves this to the server.
-    if (request.get_header_field("user-agent").find("Firefox/") != std::string_view::npos)
-      result.join.mutable_client_info()->set_browser("Firefox");
+    result.join = result.has_two_connections
+                      ? livekit::parse_join_query({request.query.begin(), request.query.end()})
+                      : livekit::parse_join_request(request.query.at("join_request"));
+    if (const int protocol = result.join.client_info().protocol();
+        result.has_two_connections && protocol < kMinProtocolVersion) {
+      throw http::HttpError(403, fmt::format("protocol is {}, and this server needs at least {}; "
+                                             "update the SDK",
+                                             protocol, kMinProtocolVersion));
+    }
     // After a long outage, the backend's token may still admit the client.
-    if (!open_record(config.keys.gateway, io::read_wall_clock(), result.token.record))
-      result.token = {result.token.jwt};
+    if (!result.token.record.empty() &&
+        !open_record(config.keys.gateway, io::read_wall_clock(), result.token.record)) {
+      result.token = livekit::remove_record(result.token);
+    }
     const auth::TokenResult token = auth::parse_token(result.token.jwt);
     if (!token.claims) throw http::HttpError(401, token.error);
     if (result.token.record.empty() &&
@@ -97,7 +104,8 @@ void add_livekit_routes(http::Server& server, SignalingDispatcher& dispatcher,
         http::WebSocketCallbacks callbacks =
             dispatcher.accept_websocket(connect->call_name, [connect, websocket, turn] {
               return std::make_unique<LiveKitSignaling>(websocket, std::move(connect->token),
-                                                        std::move(connect->join), turn);
+                                                        std::move(connect->join),
+                                                        connect->has_two_connections, turn);
             });
         callbacks.max_message_size = LiveKitSignaling::kMaxMessageBytes;
         return callbacks;

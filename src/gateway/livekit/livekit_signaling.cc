@@ -1,9 +1,9 @@
 // What a LiveKitSignaling tells its client. livekit_signaling_requests.cc has the other direction.
 #include "gateway/livekit/livekit_signaling.h"
 
-#include <absl/strings/match.h>
 #include <fmt/format.h>
 
+#include "gateway/livekit/subscriber_offer.h"
 #include "gateway/media_connection.h"
 #include "livekit/descriptions.h"
 #include "livekit/identifiers.h"
@@ -20,11 +20,22 @@ constexpr int kPingTimeoutSeconds = 2;
 // Of a join that has waited inside the gateway. SDKs wait this long for the JoinResponse.
 constexpr Duration kJoinTimeout = 5s;
 constexpr Duration kAnswerApplicationDelay = 50ms;
-constexpr Duration kDtlsRestartTimeout = 8s;
+// Swift's SDK sends nothing until an offer has repaired its peer connection. By this time, the end
+// of an abandoned WebSocket has been read.
+constexpr Duration kMaxSyncStateDelay = 300ms;
+// The first with LeaveRequest.action.
+constexpr int kLeaveActionProtocolVersion = 13;
 // Lets a load balancer see a drain first. Some SDKs rebuild everything after one refused attempt.
 constexpr Duration kMigrationDelay = 1s;
 // Three layers with their retransmissions, of each track.
 constexpr int kMaxStreamNameCount = 2 * kMaxTracksPerMember;
+
+// Unless a ReconnectResponse confirms a packet, these never send those that they have held back.
+// The gateway therefore makes them spend their first number on a reply.
+bool needs_nonzero_sequence(const lk::ClientInfo& client) {
+  return client.sdk() == lk::ClientInfo::JS || client.sdk() == lk::ClientInfo::FLUTTER ||
+         client.sdk() == lk::ClientInfo::REACT_NATIVE || client.sdk() == lk::ClientInfo::UNITY_WEB;
+}
 
 lk::ServerInfo describe_server(const std::string& gateway_name) {
   lk::ServerInfo info;
@@ -46,31 +57,38 @@ lk::ICEServer describe_turn_server(const TurnAccess& access) {
 
 LiveKitSignaling::LiveKitSignaling(std::shared_ptr<http::WebSocket> websocket,
                                    livekit::AccessToken token, lk::JoinRequest join_request,
-                                   const std::optional<TurnAccess>& turn)
+                                   bool has_two_connections, const std::optional<TurnAccess>& turn)
     : SignalingSession(std::move(websocket)),
       token_(std::move(token)),
       join_request_(std::move(join_request)),
+      has_two_connections_(has_two_connections),
       subscriptions_(join_request_.connection_settings().auto_subscribe()) {
   token_.state.set_use_count(token_.state.use_count() + 1);
   if (!join_request_.reconnect()) {
     token_.state.set_connection_index(token_.state.connection_index() + !token_.record.empty());
-    token_.state.clear_has_sent_data();
+    // A client discards its queues with its peer connection.
+    const bool may_lose_messages =
+        !token_.record.empty() || token_.state.data().may_lose_messages();
+    token_.state.clear_data();
+    token_.state.mutable_data()->set_may_lose_messages(may_lose_messages);
     token_.state.clear_stream_names();
+    token_.state.clear_transports();
+    token_.state.clear_sections();
     token_.record.empty() ? add_request(JoinRequest{token_.jwt, kJoinTimeout})
                           : resume_membership();
-  } else if (token_.record.empty()) {
+  } else if (token_.record.empty() || token_.state.transports().size() < list_roles().size()) {
     end_session(lk::LeaveRequest::RECONNECT, lk::STATE_MISMATCH);
   } else {
     state_ = State::kAwaitingSyncState;
-    is_continuing_ = true;
+    is_continuing_ = awaits_sync_state_ = true;
     view_.mark_resumed();
     lk::ReconnectResponse response;
     *response.mutable_server_info() = describe_server("");
-    // With 0, livekit-client would discard what it has held back. Receivers drop repetitions.
-    response.set_last_message_seq(1);
+    // The client repeats all later packets that it still has. Receivers drop repetitions.
+    response.set_last_message_seq(needs_nonzero_sequence(join_request_.client_info()) ? 1 : 0);
     if (turn) *response.add_ice_servers() = describe_turn_server(*turn);
     send_response(&lk::SignalResponse::mutable_reconnect, std::move(response));
-    refresh_token();
+    send_token(token_);
   }
 }
 
@@ -79,8 +97,20 @@ const membership::Roster* LiveKitSignaling::find_roster() const {
   return core != nullptr ? core->find_directory_roster() : nullptr;
 }
 
-bool LiveKitSignaling::can_restart_dtls() const {
-  return !absl::StartsWithIgnoreCase(join_request_.client_info().browser(), "firefox");
+std::vector<ConnectionRole> LiveKitSignaling::list_roles() const {
+  if (has_two_connections_) return {ConnectionRole::kMain, ConnectionRole::kUplink};
+  return {ConnectionRole::kMain};
+}
+
+bool LiveKitSignaling::continue_transports() {
+  return std::ranges::all_of(list_roles(), [&](ConnectionRole role) {
+    const livekit::state::Transport& saved = (*token_.state.mutable_transports())[to_integer(role)];
+    return get_owner().get_media_connection(role).continue_transport(
+        {saved.sealed_keys(),
+         saved.highest_ssrc(),
+         saved.record_sequence(),
+         {saved.rollover_counts().begin(), saved.rollover_counts().end()}});
+  });
 }
 
 void LiveKitSignaling::resume_membership() {
@@ -95,13 +125,18 @@ void LiveKitSignaling::handle_event(TimePoint now, const Event& event) {
 
 void LiveKitSignaling::handle_tick(TimePoint now) {
   now_ = now;
+  if (state_ == State::kAwaitingSyncState && has_two_connections_) {
+    resumption_time_ = std::min(resumption_time_, now + kMaxSyncStateDelay);
+    if (now >= resumption_time_) resume_membership();
+  }
   if (state_ != State::kJoined || find_roster() == nullptr) return;
-  // A client would otherwise count as reconnected, with keys that this gateway lacks.
-  if (now >= handshake_deadline_)
-    return end_session(lk::LeaveRequest::RECONNECT, lk::STATE_MISMATCH);
   if (now >= migration_time_) {
-    // The leave that precedes a new peer connection must not be saved.
-    if (!can_restart_dtls()) return end_session(lk::LeaveRequest::RECONNECT, lk::MIGRATION);
+    data_->stop_acknowledgements();
+    refresh_token();
+    // An older client resumes only when its WebSocket closes.
+    if (has_two_connections_ &&
+        join_request_.client_info().protocol() < kLeaveActionProtocolVersion)
+      return close_session();
     // Media continues until the client has closed this WebSocket.
     migration_time_ = kNever;
     send_leave_request(lk::LeaveRequest::RESUME, lk::MIGRATION);
@@ -110,14 +145,24 @@ void LiveKitSignaling::handle_tick(TimePoint now) {
     answer_confirmation_time_ = kNever;
     add_request(AnswerAppliedRequest{});
   }
-  data_->handle_tick(now);
   if (data_->has_failed()) return end_session(lk::LeaveRequest::RECONNECT, lk::STATE_MISMATCH);
   if (has_answered_) record_stream_names();
 }
 
+void LiveKitSignaling::handle_timeout(TimePoint now) {
+  now_ = now;
+  data_->handle_timeout(now);
+}
+
+TimePoint LiveKitSignaling::get_next_deadline() const {
+  return data_ && state_ == State::kJoined ? data_->get_next_deadline() : kNever;
+}
+
 void LiveKitSignaling::record_stream_names() {
-  const auto names =
-      get_owner().get_media_connection().get_peer_connection().list_simulcast_streams();
+  const auto names = get_owner()
+                         .get_media_connection(ConnectionRole::kUplink)
+                         .get_peer_connection()
+                         .list_simulcast_streams();
   if (names == stream_names_) return;
   stream_names_ = names;
   token_.state.clear_stream_names();
@@ -135,10 +180,27 @@ void LiveKitSignaling::handle_content(const JoinedEvent& event) {
   gateway_name_ = event.gateways.gateway;
   turn_ = event.turn;
   member_id_ = event.member_id;
-  if (!join_request_.reconnect()) get_owner().find_core()->refuse_repeated_data();
-  data_.emplace(*get_owner().find_core(), token_.state.connection_index(), [this](ByteView packet) {
-    get_owner().get_media_connection().send_data(now_, packet);
-  });
+  // An SDK that does not number its packets cannot recognize a repeated one either.
+  const bool drops_repetitions =
+      !has_two_connections_ || token_.state.data().has_numbered_packets();
+  if (!join_request_.reconnect() || !drops_repetitions)
+    get_owner().find_core()->refuse_repeated_data();
+  const auto send_packet = [this](ConnectionRole role, ByteView packet) {
+    get_owner().get_media_connection(role).send_data(packet);
+  };
+  data_.emplace(*get_owner().find_core(),
+                LiveKitDataBridge::Options{
+                    .connection_index = token_.state.connection_index(),
+                    .state = token_.state.data(),
+                    .is_resumed = join_request_.reconnect(),
+                    .has_uplink_connection = has_two_connections_,
+                    .needs_first_packet =
+                        has_two_connections_ || needs_nonzero_sequence(join_request_.client_info()),
+                    .send_packet = send_packet,
+                    .save_state = [this] { refresh_token(); }});
+  if (!join_request_.reconnect()) return;
+  if (!continue_transports()) return end_session(lk::LeaveRequest::RECONNECT, lk::STATE_MISMATCH);
+  refresh_token();
 }
 
 void LiveKitSignaling::handle_content(const ParticipantsEvent& event) {
@@ -153,9 +215,7 @@ void LiveKitSignaling::handle_content(const ParticipantsEvent& event) {
 
 void LiveKitSignaling::start_session(const membership::Roster& roster) {
   state_ = State::kJoined;
-  if (join_request_.reconnect()) {
-    if (token_.state.has_sent_data()) data_->report_interruption(now_);
-  } else {
+  if (!join_request_.reconnect()) {
     lk::JoinResponse response;
     *response.mutable_room() = livekit::describe_room(roster);
     reported_room_ = response.room().SerializeAsString();
@@ -171,8 +231,7 @@ void LiveKitSignaling::start_session(const membership::Roster& roster) {
     response.set_ping_timeout(kPingTimeoutSeconds);
     response.set_fast_publish(true);
     if (turn_) *response.add_ice_servers() = describe_turn_server(*turn_);
-    if (!can_restart_dtls())
-      response.mutable_client_configuration()->set_resume_connection(lk::DISABLED);
+    response.set_subscriber_primary(has_two_connections_);
     for (const rtp::Codec& codec : rtp::kCodecs)
       response.add_enabled_publish_codecs()->set_mime(format_mime_type(codec.kind, codec.name));
     send_response(&lk::SignalResponse::mutable_join, std::move(response));
@@ -180,6 +239,13 @@ void LiveKitSignaling::start_session(const membership::Roster& roster) {
     for (const lk::AddTrackRequest& request : join_request_.add_track_requests())
       handle_add_track(request);
     if (join_request_.has_publisher_offer()) handle_offer(join_request_.publisher_offer());
+  }
+  if (has_two_connections_) {
+    for (int index = 0; index < token_.state.sections_size(); ++index) {
+      subscriptions_.restore_section(std::to_string(index + 1),
+                                     token_.state.sections(index).track_sid());
+    }
+    create_offer();
   }
   join_request_.clear_add_track_requests();
   join_request_.clear_publisher_offer();
@@ -200,9 +266,52 @@ void LiveKitSignaling::report_changes() {
   if (std::exchange(reported_room_, room_update.room().SerializeAsString()) != reported_room_)
     send_response(&lk::SignalResponse::mutable_room_update, std::move(room_update));
   subscriptions_.set_tracks(view_.get_tracks());
-  if (std::optional<lk::MediaSectionsRequirement> requirement = subscriptions_.take_requirement())
-    send_response(&lk::SignalResponse::mutable_media_sections_requirement, std::move(*requirement));
+  if (auto requirement =
+          pending_offer_ || awaits_sync_state_ ? std::nullopt : subscriptions_.take_requirement())
+    request_sections(std::move(*requirement));
   submit_state();
+}
+
+void LiveKitSignaling::request_sections(lk::MediaSectionsRequirement requirement) {
+  if (!has_two_connections_) {
+    return send_response(&lk::SignalResponse::mutable_media_sections_requirement,
+                         std::move(requirement));
+  }
+  for (uint32_t index = 0; index < requirement.num_audios() + requirement.num_videos(); ++index)
+    token_.state.add_sections()->set_is_video(index >= requirement.num_audios());
+  create_offer();
+}
+
+void LiveKitSignaling::create_offer() {
+  std::vector<bool> are_videos;
+  for (const livekit::state::Section& section : token_.state.sections())
+    are_videos.push_back(section.is_video());
+  pending_offer_.emplace();
+  const auto parse = [are_videos] {
+    return OfferRequest{.offer = create_subscriber_offer(are_videos),
+                        .options = {.accepts_data_channels = true, .is_local_offer = true}};
+  };
+  add_request(OfferMessage{parse, [this](TimePoint /*now*/, OfferRequest& request) {
+                             subscriptions_.complete_offer(request);
+                           }});
+}
+
+void LiveKitSignaling::send_offer(const AnswerEvent& event) {
+  pending_offer_ =
+      OfferRequest{.subscriptions = event.offer.subscriptions, .options = event.offer.options};
+  const auto& sids = subscriptions_.get_assigned_sids();
+  for (int index = 0; index < token_.state.sections_size(); ++index) {
+    const auto sid = sids.find(std::to_string(index + 1));
+    token_.state.mutable_sections(index)->set_track_sid(sid != sids.end() ? sid->second : "");
+  }
+  // The next gateway's offer has to repeat all sections.
+  refresh_token();
+  lk::SessionDescription offer;
+  offer.set_type("offer");
+  offer.set_sdp(event.sdp);
+  offer.set_id(++local_offer_id_);
+  offer.mutable_mid_to_track_id()->insert(sids.begin(), sids.end());
+  send_response(&lk::SignalResponse::mutable_offer, std::move(offer));
 }
 
 // The gateway and the receivers enforce these anyway. The client only learns of them here.
@@ -227,7 +336,7 @@ void LiveKitSignaling::enforce_moderation(const membership::Member& member) {
 
 void LiveKitSignaling::submit_state() {
   // Until the client has described its tracks again, what the core has inherited holds.
-  if (is_continuing_ && publications_.list_tracks().empty()) return;
+  if (awaits_sync_state_) return;
   StateRequest state{.roster_version = find_roster()->version};
   for (const LiveKitPublications::Track& track : publications_.list_tracks()) {
     if (track.info.muted() || restricts_subscribers_) state.muted_labels.insert(track.label);
@@ -250,23 +359,33 @@ lk::ParticipantInfo LiveKitSignaling::describe_own_tracks() const {
 }
 
 void LiveKitSignaling::handle_content(const AnswerEvent& event) {
+  if (event.offer.options.is_local_offer) return send_offer(event);
+  if (has_two_connections_ && event.role == ConnectionRole::kMain) {
+    pending_offer_.reset();
+    add_request(AnswerAppliedRequest{});
+    return report_changes();
+  }
   lk::SessionDescription answer;
   answer.set_type("answer");
   answer.set_sdp(event.sdp);
   answer.set_id(offer_id_);
   const auto& sids = subscriptions_.get_assigned_sids();
-  answer.mutable_mid_to_track_id()->insert(sids.begin(), sids.end());
+  if (!has_two_connections_) answer.mutable_mid_to_track_id()->insert(sids.begin(), sids.end());
   send_response(&lk::SignalResponse::mutable_answer, std::move(answer));
-  if (event.offer.dtls) handshake_deadline_ = now_ + kDtlsRestartTimeout;
-  // No packet leaves before DTLS, which follows the first answer.
-  answer_confirmation_time_ =
-      std::exchange(has_answered_, true) ? now_ + kAnswerApplicationDelay : now_;
+  // No packet leaves before ICE, which follows the first answer.
+  if (!has_two_connections_)
+    answer_confirmation_time_ = has_answered_ ? now_ + kAnswerApplicationDelay : now_;
+  has_answered_ = true;
+  report_started_tracks();
+  report_changes();
+}
+
+void LiveKitSignaling::report_started_tracks() {
   for (const std::string& sid : publications_.take_started_sids()) {
     lk::TrackSubscribed notice;
     notice.set_track_sid(sid);
     send_response(&lk::SignalResponse::mutable_track_subscribed, std::move(notice));
   }
-  report_changes();
 }
 
 void LiveKitSignaling::handle_content(const ResumptionEvent& event) {
@@ -276,8 +395,21 @@ void LiveKitSignaling::handle_content(const ResumptionEvent& event) {
 }
 
 void LiveKitSignaling::refresh_token() {
-  const bool has_response = state_ == State::kJoined || state_ == State::kAwaitingSyncState;
-  if (has_response && !token_.record.empty()) send_token(token_);
+  const bool has_response =
+      state_ == State::kJoined || (state_ == State::kJoining && join_request_.reconnect());
+  if (!has_response || token_.record.empty()) return;
+  *token_.state.mutable_data() = data_->describe_state();
+  for (const ConnectionRole role : list_roles()) {
+    const auto handover = get_owner().get_media_connection(role).export_transport();
+    if (!handover) continue;
+    livekit::state::Transport& saved = (*token_.state.mutable_transports())[to_integer(role)];
+    saved.set_sealed_keys(handover->sealed_keys);
+    saved.set_highest_ssrc(handover->highest_ssrc);
+    saved.set_record_sequence(handover->record_sequence);
+    *saved.mutable_rollover_counts() = {handover->rollover_counts.begin(),
+                                        handover->rollover_counts.end()};
+  }
+  send_token(token_);
 }
 
 void LiveKitSignaling::send_token(const livekit::AccessToken& token) {
@@ -304,7 +436,9 @@ void LiveKitSignaling::handle_content(const ErrorEvent& event) {
   if (code == "isolated" && view_.list_participants().empty()) return;
   // The client then resumes, with its own backoff.
   if (event.is_fatal || code == "isolated") return close_session();
-  if (code == "draining") migration_time_ = now_ + kMigrationDelay;
+  if (code != "draining") return;
+  migration_time_ = now_ + kMigrationDelay;
+  if (data_) data_->prepare_migration();
 }
 
 void LiveKitSignaling::handle_removal() {
@@ -322,7 +456,7 @@ void LiveKitSignaling::handle_removal() {
 
 // The directory refuses the backend's token if a kick has revoked it.
 void LiveKitSignaling::request_new_join() {
-  send_token({token_.jwt});
+  send_token(livekit::remove_record(token_));
   end_session(lk::LeaveRequest::RECONNECT, lk::STATE_MISMATCH);
 }
 
@@ -330,6 +464,7 @@ void LiveKitSignaling::send_leave_request(lk::LeaveRequest::Action action,
                                           lk::DisconnectReason reason) {
   lk::LeaveRequest request;
   request.set_action(action);
+  request.set_can_reconnect(action == lk::LeaveRequest::RECONNECT);
   request.set_reason(reason);
   send_response(&lk::SignalResponse::mutable_leave, std::move(request));
 }
@@ -412,16 +547,14 @@ void LiveKitSignaling::handle_content(const RequestResultEvent& event) {
   send_response(&lk::SignalResponse::mutable_request_response, std::move(response));
 }
 
-void LiveKitSignaling::handle_content(const ConnectedEvent& /*event*/) {
-  handshake_deadline_ = kNever;
-  data_->start_association(now_);
+void LiveKitSignaling::handle_content(const ConnectedEvent& event) {
+  // With the keys.
+  if (!join_request_.reconnect()) refresh_token();
+  data_->start_association(now_, event.role);
 }
 
 void LiveKitSignaling::handle_content(const TransportDataEvent& event) {
-  data_->handle_packet(now_, event.packet);
-  if (!data_->has_sent_reliable_data() || token_.state.has_sent_data()) return;
-  token_.state.set_has_sent_data(true);
-  refresh_token();
+  if (state_ == State::kJoined) data_->handle_packet(now_, event.role, event.packet);
 }
 
 void LiveKitSignaling::handle_content(const DataEvent& event) {
@@ -429,7 +562,7 @@ void LiveKitSignaling::handle_content(const DataEvent& event) {
 }
 
 void LiveKitSignaling::handle_content(const DataResultEvent& event) {
-  data_->handle_result(now_, event.result);
+  if (state_ == State::kJoined) data_->handle_result(now_, event.result);
 }
 
 }  // namespace listcast::gateway

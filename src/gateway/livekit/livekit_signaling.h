@@ -7,10 +7,11 @@
 
 namespace listcast::gateway {
 
-// LiveKit's client protocol with one peer connection (docs/livekit.md).
+// LiveKit's client protocol (docs/livekit.md). A client either makes all offers on one peer
+// connection, or publishes on one and answers the gateway's offers on another.
 //
-// A client that reconnects keeps its RTCPeerConnection, and every gateway treats it alike: the
-// token has the record, the SyncState has the tracks, and a new certificate restarts DTLS.
+// A client that reconnects keeps its peer connections, and every gateway treats it alike: the
+// token has the record and the keys, and the SyncState has the tracks.
 class LiveKitSignaling final : public SignalingSession {
  public:
   // A SyncState has an offer and an answer, with about 4 kB for each remote video.
@@ -18,12 +19,16 @@ class LiveKitSignaling final : public SignalingSession {
 
   // `turn` is for a client that reconnects.
   LiveKitSignaling(std::shared_ptr<http::WebSocket> websocket, livekit::AccessToken token,
-                   lk::JoinRequest join_request, const std::optional<TurnAccess>& turn = {});
+                   lk::JoinRequest join_request, bool has_two_connections = false,
+                   const std::optional<TurnAccess>& turn = {});
 
   void handle_message(TimePoint now, std::string_view message, bool is_authorized,
                       std::string& type) override;
+  bool has_uplink_connection() const override { return has_two_connections_; }
   void handle_event(TimePoint now, const Event& event) override;
   void handle_tick(TimePoint now) override;
+  void handle_timeout(TimePoint now) override;
+  TimePoint get_next_deadline() const override;
 
  private:
   enum class State : uint8_t {
@@ -39,6 +44,7 @@ class LiveKitSignaling final : public SignalingSession {
   void handle_request(const lk::SignalRequest& request);
   void handle_sync_state(const lk::SyncState& state);
   void handle_offer(const lk::SessionDescription& offer);
+  void handle_answer(const lk::SessionDescription& answer);
   void handle_add_track(const lk::AddTrackRequest& request);
   void handle_metadata(const lk::UpdateParticipantMetadata& request);
   void handle_permission(const lk::SubscriptionPermission& request);
@@ -61,8 +67,13 @@ class LiveKitSignaling final : public SignalingSession {
   void handle_content(const auto& /*event*/) {}
 
   const membership::Roster* find_roster() const;
-  // Whether the client answers a new certificate with a new handshake.
-  bool can_restart_dtls() const;
+  std::vector<ConnectionRole> list_roles() const;
+  bool continue_transports();
+  // Adds sections to the client's next offer, or to the gateway's.
+  void request_sections(lk::MediaSectionsRequirement requirement);
+  void create_offer();
+  void send_offer(const AnswerEvent& event);
+  void report_started_tracks();
   void start_session(const membership::Roster& roster);
   // Tells the client and the gateway what has changed.
   void report_changes();
@@ -90,6 +101,7 @@ class LiveKitSignaling final : public SignalingSession {
 
   livekit::AccessToken token_;
   lk::JoinRequest join_request_;
+  const bool has_two_connections_;
   State state_ = State::kJoining;
   // The time of the call in progress.
   TimePoint now_;
@@ -99,8 +111,11 @@ class LiveKitSignaling final : public SignalingSession {
   // What has arrived in the state kJoining.
   std::vector<lk::SignalRequest> deferred_requests_;
   size_t deferred_size_ = 0;
-  // From a reconnection until the client's next offer.
+  // From a reconnection until the client's next offer, and until its SyncState.
   bool is_continuing_ = false;
+  bool awaits_sync_state_ = false;
+  // When the state kAwaitingSyncState ends without a request.
+  TimePoint resumption_time_ = kNever;
   // The earlier gateway's, until that offer.
   std::string previous_answer_;
   // Those that the token has.
@@ -111,8 +126,9 @@ class LiveKitSignaling final : public SignalingSession {
   TimePoint answer_confirmation_time_ = kNever;
   // When a drain asks the client to move.
   TimePoint migration_time_ = kNever;
-  // Of the DTLS handshake of a client that has reconnected.
-  TimePoint handshake_deadline_ = kNever;
+  // From create_offer until the client's answer is applied. It is empty until the offer is sent.
+  std::optional<OfferRequest> pending_offer_;
+  uint32_t local_offer_id_ = 0;
   bool has_answered_ = false;
   // The client allows only some subscribers, which no gateway can enforce. Nobody gets its tracks.
   bool restricts_subscribers_ = false;

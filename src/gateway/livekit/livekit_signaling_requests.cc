@@ -2,27 +2,13 @@
 #include <fmt/format.h>
 
 #include "gateway/livekit/livekit_signaling.h"
-#include "webrtc/dtls.h"
+#include "gateway/media_connection.h"
 
 namespace listcast::gateway {
 namespace {
 
 // An SDK sends a few requests per track when it reconnects.
 constexpr size_t kMaxDeferredRequestCount = 256;
-
-// Runs on the handshake worker.
-void prepare_continuation(const std::string& previous_answer, webrtc::Offer& answer,
-                          OfferRequest& request) {
-  // Only another certificate makes the client restart DTLS, also if it returns to this gateway.
-  request.dtls = std::make_shared<webrtc::DtlsContext>();
-  if (previous_answer.empty()) return;
-  answer = webrtc::parse_offer(previous_answer);
-  // The client would take a stream with a known SSRC for the old one, maybe of another section.
-  for (const webrtc::MediaSection& section : answer.sections) {
-    for (const uint32_t ssrc : section.ssrcs)
-      request.options.highest_used_ssrc = std::max(request.options.highest_used_ssrc, ssrc);
-  }
-}
 
 }  // namespace
 
@@ -63,6 +49,8 @@ void LiveKitSignaling::handle_request(const lk::SignalRequest& request) {
   switch (request.message_case()) {
     case lk::SignalRequest::kOffer:
       return handle_offer(request.offer());
+    case lk::SignalRequest::kAnswer:
+      return handle_answer(request.answer());
     case lk::SignalRequest::kUpdateMetadata:
       return handle_metadata(request.update_metadata());
     case lk::SignalRequest::kLeave:
@@ -102,8 +90,8 @@ void LiveKitSignaling::handle_request(const lk::SignalRequest& request) {
 }
 
 void LiveKitSignaling::handle_sync_state(const lk::SyncState& state) {
-  if (!is_continuing_) return;
-  previous_answer_ = state.answer().sdp();
+  if (!std::exchange(awaits_sync_state_, false)) return;
+  if (!has_two_connections_) previous_answer_ = state.answer().sdp();
   publications_.restore_tracks(now_, state);
   // This gateway starts with all layers, and the earlier one may have paused some.
   for (const LiveKitPublications::Track& track : publications_.list_tracks())
@@ -114,11 +102,12 @@ void LiveKitSignaling::handle_sync_state(const lk::SyncState& state) {
 
 void LiveKitSignaling::handle_offer(const lk::SessionDescription& offer) {
   const bool is_continuing = std::exchange(is_continuing_, false);
+  awaits_sync_state_ = awaits_sync_state_ && has_two_connections_;
   const auto answer = std::make_shared<webrtc::Offer>();
   const auto parse = [=, sdp = offer.sdp(), previous_answer = std::exchange(previous_answer_, {})] {
     OfferRequest request{webrtc::parse_offer(sdp)};
     request.options.accepts_data_channels = true;
-    if (is_continuing) prepare_continuation(previous_answer, *answer, request);
+    if (!previous_answer.empty()) *answer = webrtc::parse_offer(previous_answer);
     return request;
   };
   const auto complete = [=, this, id = offer.id()](TimePoint now, OfferRequest& request) {
@@ -129,26 +118,55 @@ void LiveKitSignaling::handle_offer(const lk::SessionDescription& offer) {
         request.options.simulcast_streams.push_back({name.ssrc(), name.mid(), name.rid()});
     }
     publications_.complete_offer(now, request);
-    subscriptions_.complete_offer(request);
+    if (!has_two_connections_) subscriptions_.complete_offer(request);
   };
-  add_request(OfferMessage{parse, complete});
+  add_request(OfferMessage{parse, complete, ConnectionRole::kUplink});
+}
+
+void LiveKitSignaling::handle_answer(const lk::SessionDescription& answer) {
+  // Otherwise it answers an offer of an earlier gateway.
+  if (!pending_offer_ || !std::exchange(pending_offer_->options.is_local_offer, false)) return;
+  add_request(OfferMessage{[sdp = answer.sdp(), offered = *pending_offer_] {
+    OfferRequest request = offered;
+    request.offer = webrtc::parse_offer(sdp);
+    for (const webrtc::MediaSection& section : request.offer.sections) {
+      if (section.can_receive && !section.formats.empty()) continue;
+      const auto source = std::ranges::find(request.subscriptions, section.mid,
+                                            [](const auto& entry) { return entry.second; });
+      if (source == request.subscriptions.end()) continue;
+      request.options.media_stream_ids.erase(source->first);
+      request.subscriptions.erase(source);
+    }
+    return request;
+  }});
 }
 
 void LiveKitSignaling::handle_add_track(const lk::AddTrackRequest& request) {
   lk::RequestResponse refusal;
   *refusal.mutable_add_track() = request;
+  std::string sid;
   try {
     const LiveKitPublications::Track& track = publications_.add_track(now_, member_id_, request);
     lk::TrackPublishedResponse response;
-    mute_requested_sids_.erase(track.info.sid());
+    mute_requested_sids_.erase(sid = track.info.sid());
     response.set_cid(track.cid);
+    client::ClientCore& core = *get_owner().find_core();
+    if (!track.is_allowed_by(core.find_grants(member_id_).value_or(Grants{}))) {
+      publications_.remove_track(sid);
+      return refuse_request(refusal, lk::RequestResponse::NOT_ALLOWED,
+                            "the token does not allow publishing this source");
+    }
+    std::optional<Publications> publications = publications_.bind_late_tracks();
     *response.mutable_track() = track.info;
-    if (track.is_allowed_by(get_owner().find_core()->find_grants(member_id_).value_or(Grants{})))
-      return send_response(&lk::SignalResponse::mutable_track_published, std::move(response));
-    publications_.remove_track(response.track().sid());
-    refuse_request(refusal, lk::RequestResponse::NOT_ALLOWED,
-                   "the token does not allow publishing this source");
+    send_response(&lk::SignalResponse::mutable_track_published, std::move(response));
+    if (!publications) return;
+    LocalTracks& tracks =
+        get_owner().get_media_connection(ConnectionRole::kUplink).get_local_tracks();
+    tracks.set_publications(std::move(*publications));
+    tracks.update_tracks(now_, core);
+    report_started_tracks();
   } catch (const SignalingError& error) {
+    publications_.remove_track(sid);
     refuse_request(refusal,
                    error.get_code() == "too_many_tracks" ? lk::RequestResponse::LIMIT_EXCEEDED
                                                          : lk::RequestResponse::UNSUPPORTED_TYPE,

@@ -133,10 +133,10 @@ void LiveKitPublications::remove_track(const std::string& sid) {
   std::erase_if(tracks_, [&](const Track& track) { return track.info.sid() == sid; });
 }
 
-void LiveKitPublications::bind_sections(const webrtc::Offer& offer) {
+void LiveKitPublications::bind_sections(const std::vector<webrtc::MediaSection>& sections) {
   // Firefox names a track differently in its offer.
   for (const bool needs_same_id : {true, false}) {
-    for (const webrtc::MediaSection& section : offer.sections) {
+    for (const webrtc::MediaSection& section : sections) {
       if (std::ranges::count(tracks_, section.mid, &Track::mid) > 0) continue;
       const auto track = std::ranges::find_if(tracks_, [&](const Track& candidate) {
         return candidate.mid.empty() && can_send(section, candidate.info) &&
@@ -158,7 +158,8 @@ void LiveKitPublications::complete_offer(TimePoint now, OfferRequest& request) {
     const auto section = find_section(track);
     return section == sections.end() || !can_send(*section, track.info);
   });
-  bind_sections(request.offer);
+  bind_sections(sections);
+  publications_.clear();
   for (const Track& track : tracks_) {
     if (track.mid.empty()) continue;
     webrtc::MediaSection& section = *find_section(track);
@@ -168,10 +169,45 @@ void LiveKitPublications::complete_offer(TimePoint now, OfferRequest& request) {
         section.formats.begin(), section.formats.end(), [&](const webrtc::PayloadFormat& format) {
           return format_mime_type(format.codec->kind, format.codec->name) == track.info.mime_type();
         });
-    const size_t index = request.publications.size();
-    request.publications[track.mid] = {track.label, section.formats.front().codec,
-                                       section.get_layer_count(), index};
+    add_publication(track, section);
   }
+  request.publications = publications_;
+  unannounced_sections_.clear();
+  for (webrtc::MediaSection& section : sections) {
+    if (!section.can_send || section.formats.empty() || publications_.contains(section.mid) ||
+        section.track_id.empty() || unannounced_sections_.size() == kMaxTracksPerMember) {
+      continue;
+    }
+    // The track may turn out to be encrypted.
+    section.formats.front().red_payload_type.reset();
+    unannounced_sections_.push_back(section);
+    request.unannounced_mids.insert(section.mid);
+  }
+}
+
+void LiveKitPublications::add_publication(const Track& track, const webrtc::MediaSection& section) {
+  const size_t index = publications_.size();
+  publications_[track.mid] = {track.label, section.formats.front().codec, section.get_layer_count(),
+                              index};
+}
+
+std::optional<Publications> LiveKitPublications::bind_late_tracks() {
+  bind_sections(unannounced_sections_);
+  std::erase_if(publications_, [&](const auto& entry) {
+    return std::ranges::count(tracks_, entry.first, &Track::mid) == 0;
+  });
+  const auto bind_section = [&](const webrtc::MediaSection& section) {
+    const auto track = std::ranges::find(tracks_, section.mid, &Track::mid);
+    if (track == tracks_.end()) return false;
+    add_publication(*track, section);
+    // The next answer keeps the codec.
+    const rtp::Codec& codec = *section.formats.front().codec;
+    track->info.set_mime_type(format_mime_type(codec.kind, codec.name));
+    return true;
+  };
+  if (std::erase_if(unannounced_sections_, bind_section) == 0) return std::nullopt;
+  LocalTracks::check_publications(publications_);
+  return publications_;
 }
 
 }  // namespace listcast::gateway

@@ -36,15 +36,24 @@ class LiveKitPublications {
   // publications.
   void complete_offer(TimePoint now, OfferRequest& request);
 
+  // Phones send an offer and the request for its track in either order. Binds new tracks to the
+  // sections of the last offer, and returns all publications if that has changed them.
+  std::optional<Publications> bind_late_tracks();
+
   // Returns the tracks that an offer has sent for the first time.
   std::vector<std::string> take_started_sids();
   const std::list<Track>& list_tracks() const { return tracks_; }
 
  private:
   std::string choose_label(const lk::AddTrackRequest& request) const;
-  void bind_sections(const webrtc::Offer& offer);
+  void bind_sections(const std::vector<webrtc::MediaSection>& sections);
+  void add_publication(const Track& track, const webrtc::MediaSection& section);
 
   std::list<Track> tracks_;
+  // Of the last offer.
+  Publications publications_;
+  // Those of its sections that send without a track, as they were answered.
+  std::vector<webrtc::MediaSection> unannounced_sections_;
 };
 
 // Removes RED from `section` if `track` forbids it. A browser would encrypt a RED packet as one

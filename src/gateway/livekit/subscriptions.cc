@@ -76,6 +76,11 @@ void LiveKitSubscriptions::restore_sections(const webrtc::Offer& answer) {
   }
 }
 
+void LiveKitSubscriptions::restore_section(const std::string& mid, const std::string& sid) {
+  assigned_sids_[mid] = sid;
+  if (Settings* settings = find_or_add_settings(sid)) settings->is_subscribed = true;
+}
+
 bool LiveKitSubscriptions::is_subscribed(const std::string& sid) const {
   const auto entry = settings_.find(sid);
   if (entry == settings_.end()) return subscribes_by_default_;

@@ -29,6 +29,8 @@ class LiveKitSubscriptions {
   // Continues what an earlier gateway has answered.
   void restore_subscriptions(const lk::SyncState& state);
   void restore_sections(const webrtc::Offer& answer);
+  // The next offer assigns no other track than `sid` to the section, or none if `sid` is empty.
+  void restore_section(const std::string& mid, const std::string& sid);
 
   // Assigns the free sections of `request`, and sets its subscriptions.
   void complete_offer(OfferRequest& request);

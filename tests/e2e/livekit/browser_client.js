@@ -1,6 +1,7 @@
 // Exposes livekit-client and LiveKit's React components to a test's scripts.
 import { LiveKitRoom, VideoConference } from "@livekit/components-react";
 import * as livekit from "livekit-client";
+import * as livekit1 from "livekit-client-1";
 import { createElement } from "react";
 import { createRoot } from "react-dom/client";
 import { createRecord, recordMedia, recordRoom } from "./recorder.js";
@@ -8,8 +9,10 @@ import { createRecord, recordMedia, recordRoom } from "./recorder.js";
 const SAMPLE_INTERVAL_MS = 50;
 
 async function sampleMedia(room, record, counts) {
-  for (const { identity, trackPublications } of room.remoteParticipants.values()) {
-    for (const { track } of trackPublications.values()) {
+  // Version 1 has the second names.
+  for (const participant of (room.remoteParticipants ?? room.participants).values()) {
+    const { identity, trackPublications, tracks } = participant;
+    for (const { track } of (trackPublications ?? tracks).values()) {
       const report = await track?.getRTCStatsReport();
       for (const entry of report?.values() ?? []) {
         if (entry.type !== "inbound-rtp") continue;
@@ -23,9 +26,10 @@ async function sampleMedia(room, record, counts) {
 }
 
 window.livekit = livekit;
-window.createRoom = (options) => {
+window.createRoom = ({ isVersion1, ...options }) => {
+  const { Room } = isVersion1 ? livekit1 : livekit;
   const resolution = { width: 640, height: 360, frameRate: 15 };
-  const room = (window.room = new livekit.Room({ videoCaptureDefaults: { resolution }, ...options }));
+  const room = (window.room = new Room({ videoCaptureDefaults: { resolution }, ...options }));
   const record = (window.record = createRecord());
   recordRoom(room, record);
   const counts = new Map();

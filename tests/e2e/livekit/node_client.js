@@ -1,9 +1,10 @@
-// A client on @livekit/rtc-node. Each input line has a function's body and its values, in JSON.
+// A client on the package of rtc-node that its argument names.
+// Each input line has a function's body and its values, in JSON.
 import readline from "node:readline";
-import * as livekit from "@livekit/rtc-node";
 import * as serverSdk from "livekit-server-sdk";
 import { createRecord, recordMedia, recordRoom } from "./recorder.js";
 
+const livekit = await import(process.argv[2]);
 const SAMPLE_RATE = 48000;
 const [WIDTH, HEIGHT] = [320, 180];
 const room = new livekit.Room();

@@ -9,8 +9,10 @@ export function recordRoom(room, record) {
   ];
   for (const name of names)
     room.on(name, (...values) => record.events.push([name, ...values.map(describeValue)]));
-  room.on("dataReceived", (payload, participant, _kind, topic) =>
-    record.data.push([participant?.identity ?? "", topic ?? "", new TextDecoder().decode(payload)]));
+  room.on("dataReceived", (payload, participant, _kind, topic) => {
+    record.data.push([participant?.identity ?? "", topic ?? "", new TextDecoder().decode(payload)]);
+    recordMedia(record, participant?.identity, "data");
+  });
 }
 
 /** `media` has the times, in seconds, at which "identity kind" has made progress. */

@@ -61,7 +61,10 @@ std::optional<webrtc::SrtpKeys> webrtc::DtlsEndpoint::handle_datagram(
 }
 
 // No simulated browser has a data channel.
-void webrtc::DtlsEndpoint::send_data(ByteView /*data*/) {}
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static)
+std::optional<webrtc::RecordKeys> webrtc::DtlsEndpoint::export_record_keys() const {
+  return std::nullopt;
+}
 
 void webrtc::DtlsEndpoint::handle_timeout() {
   SSL& connection = *connection_;

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "client/control/data_stream.h"
+#include "tests/support/known_issue.h"
 #include "tests/unit/client/call_fixture.h"
 
 namespace listcast::client {
@@ -107,6 +108,17 @@ TEST_P(DataTest, ResumedReceiverGetsWhatItsPredecessorHasNotConfirmed) {
   expect_confirmations(participants_[0], 60);
 }
 
+TEST_P(DataTest, ResumedReceiverDoesNotWaitForTheSendersBackoff) {
+  start_members(2);
+  participants_[1].port.is_stopped = true;
+  send_series(participants_[0], 0, 1);
+  run_for(3200ms);
+  Participant& resumed = add_participant(0);
+  resumed.core.resume(now(), participants_[1].core.export_state(), 1);
+  run_for(600ms);
+  expect_series(resumed, 1);
+}
+
 TEST_P(DataTest, ReceiverThatRefusesRepetitionsHasThemReported) {
   start_members(3);
   send_series(participants_[0], 0, 1);
@@ -149,6 +161,22 @@ TEST_P(DataTest, MessageThatASuccessorRepeatsArrivesOnce) {
     expect_series(participants_[1], index + 1);
     expect_confirmations(resumed, index);
   }
+}
+
+TEST_P(DataTest, KnownIssueSuccessorRepeatsAMessageToAReceiverThatRefusesRepetitions) {
+  start_members(2);
+  participants_[0].core.send_data(now(), make_payload(1), {}, 1);
+  run_for(500ms);
+  ASSERT_THAT(participants_[1].data_messages, SizeIs(1));
+  for (const size_t index : {0, 1}) {
+    participants_[index].port.is_stopped = true;
+    add_participant(index).core.resume(now(), participants_[index].core.export_state(), 1);
+  }
+  participants_[3].core.refuse_repeated_data();
+  run_for(2s);
+  participants_[2].core.send_data(now(), make_payload(1), {}, 1);
+  run_for(1s);
+  testing::expect_known_issue([&] { EXPECT_THAT(participants_[3].data_messages, IsEmpty()); });
 }
 
 TEST_P(DataTest, SilentRecipientIsReportedAndDelaysNoOther) {

@@ -2,10 +2,14 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <regex>
+
 #include "client/control/data_stream.h"
 #include "gateway/livekit/livekit_signaling.h"
 #include "tests/support/webrtc_offer.h"
 #include "tests/unit/gateway/gateway_fixture.h"
+#include "webrtc/secure_transport.h"
+#include "webrtc/stun.h"
 
 namespace listcast::gateway {
 namespace {
@@ -14,6 +18,38 @@ using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 using ::testing::Not;
 using ::testing::SizeIs;
+
+// Every client has this certificate.
+const webrtc::DtlsContext& get_client_context() {
+  static const webrtc::DtlsContext kContext;
+  return kContext;
+}
+
+std::string set_fingerprint(const std::string& sdp) {
+  return std::regex_replace(sdp, std::regex("sha-256 [^\r]*"),
+                            "sha-256 " + get_client_context().get_fingerprint());
+}
+
+std::string find_attribute(const std::string& sdp, const std::string& name) {
+  std::smatch match;
+  std::regex_search(sdp, match, std::regex("a=" + name + "(\\S+)"));
+  return match.str(1);
+}
+
+// The ICE, DTLS and SRTP of a client's peer connection.
+struct ClientTransport {
+  explicit ClientTransport(testing::MemoryNetwork::Port& bound_port) : port(bound_port) {}
+
+  testing::MemoryNetwork::Port& port;
+  SocketAddress gateway_address;
+  webrtc::Counters counters;
+  webrtc::SecureTransport transport{
+      get_client_context(),
+      [this](ByteView datagram, size_t) { port.send_datagram(gateway_address, datagram); },
+      counters, webrtc::DtlsRole::kClient};
+  // Of the authentic RTP packets.
+  std::set<uint32_t> ssrcs;
+};
 
 struct Client {
   void send_request(const lk::SignalRequest& request) const {
@@ -31,7 +67,15 @@ struct Client {
           is_video ? "video" : "audio", is_video ? 96 : 111, is_video ? mid : 100 + mid - count);
     }
     lk::SignalRequest request;
-    request.mutable_offer()->set_sdp(sdp);
+    request.mutable_offer()->set_sdp(set_fingerprint(sdp));
+    send_request(request);
+  }
+
+  // Accepts all sections of the gateway's offer.
+  void send_answer(const std::string& offer) const {
+    lk::SignalRequest request;
+    request.mutable_answer()->set_sdp(
+        set_fingerprint(std::regex_replace(offer, std::regex("a=sendonly"), "a=recvonly")));
     send_request(request);
   }
 
@@ -64,9 +108,10 @@ class LiveKitTest : public GatewayFixture {
     lk::JoinRequest request;
     request.mutable_connection_settings()->set_auto_subscribe(true);
     request.set_reconnect(reconnects);
+    request.mutable_client_info()->set_protocol(protocol_);
     gateways_[gateway_index].open_session(
-        client.websocket,
-        std::make_unique<LiveKitSignaling>(client.websocket, std::move(token), request));
+        client.websocket, std::make_unique<LiveKitSignaling>(client.websocket, std::move(token),
+                                                             request, has_two_connections_));
     run_for(2s);
     return client;
   }
@@ -77,9 +122,50 @@ class LiveKitTest : public GatewayFixture {
     return client.take_responses(lk::SignalResponse::kAnswer).at(0).answer();
   }
 
+  ClientTransport& add_transport() {
+    return transports_.emplace_back(
+        network_.bind(SocketAddress::from_ipv4(0x0e000001 + transports_.size(), 1)));
+  }
+
+  // Makes an ICE check, and a handshake unless there has been one. `sdp` is the gateway's.
+  void connect_transport(ClientTransport& client, const std::string& sdp,
+                         size_t gateway_index = 0) {
+    client.gateway_address = SocketAddress::from_ipv4(kFirstGatewayHost + gateway_index, 1);
+    client.port.handle_datagram = [&client,
+                                   fingerprint = find_attribute(sdp, "fingerprint:sha-256 ")](
+                                      const SocketAddress& /*source*/, MutableBytes datagram) {
+      webrtc::SrtpTransport::InboundBuffer buffer;
+      const ByteView packet = client.transport.handle_datagram(datagram, fingerprint, buffer);
+      if (!packet.empty() && !rtp::is_rtcp(packet))
+        client.ssrcs.insert(rtp::parse_packet(packet).value().ssrc);
+    };
+    // A route belongs to one session.
+    ++client.port.address.port;
+    client.port.send_datagram(
+        client.gateway_address,
+        webrtc::encode_binding_request(find_attribute(sdp, "ice-ufrag:") + ":a",
+                                       find_attribute(sdp, "ice-pwd:"), random_));
+    client.transport.handle_timeout();
+    run_for(500ms);
+  }
+
+  // Answers offers until none follows, and returns the last.
+  lk::SessionDescription answer_offers(const Client& client) {
+    lk::SessionDescription offer;
+    for (auto offers = client.take_responses(lk::SignalResponse::kOffer); !offers.empty();
+         offers = client.take_responses(lk::SignalResponse::kOffer)) {
+      EXPECT_THAT(offers, SizeIs(1));
+      offer = offers[0].offer();
+      client.send_answer(offer.sdp());
+      run_for(200ms);
+    }
+    return offer;
+  }
+
   // Returns the response to the request for a track.
   lk::SignalResponse add_track(const Client& client, lk::TrackSource source) {
     lk::SignalRequest request;
+    request.mutable_add_track()->set_cid("cid");
     request.mutable_add_track()->set_source(source);
     request.mutable_add_track()->set_type(lk::VIDEO);
     client.send_request(request);
@@ -88,6 +174,11 @@ class LiveKitTest : public GatewayFixture {
     return published.empty() ? client.take_responses(lk::SignalResponse::kRequestResponse).at(0)
                              : published.at(0);
   }
+
+  // Of the clients that connect later.
+  bool has_two_connections_ = false;
+  int protocol_ = 15;
+  std::deque<ClientTransport> transports_;
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, LiveKitTest, ::testing::Values(1));
 
@@ -110,34 +201,124 @@ TEST_P(LiveKitTest, AsksOnceForMissingSectionsAlsoIfAnOfferCrosses) {
   EXPECT_THAT(negotiate_sections(client, count).mid_to_track_id(), SizeIs(6));
 }
 
-TEST_P(LiveKitTest, ResumesElsewhereWithItsSectionsAndWithNewSsrcsAndCertificate) {
+TEST_P(LiveKitTest, ResumesElsewhereWithItsSectionsAndKeysAndWithNewSsrcs) {
   add_browser(1);
   add_browser(1);
   const Client first = connect_client({create_token("ann")});
   const lk::SessionDescription answer = negotiate_sections(first, 2);
+  ClientTransport& transport = add_transport();
+  connect_transport(transport, answer.sdp());
   directory_port_->is_stopped = true;
   livekit::AccessToken token = first.take_token();
   for (const size_t gateway_index : {0, 1}) {
     const Client second = connect_client(token, true, gateway_index);
-    token = second.take_token();
-    EXPECT_EQ(token.state.use_count(), gateway_index + 1);
+    EXPECT_EQ(second.take_token().state.use_count(), gateway_index + 1);
     lk::SignalRequest request;
     *request.mutable_sync_state()->mutable_answer() = answer;
     second.send_request(request);
     const lk::SessionDescription next_answer = negotiate_sections(second, 2);
+    token = second.take_token();
     for (const char* mid : {"1", "2"})
       EXPECT_EQ(next_answer.mid_to_track_id().at(mid), answer.mid_to_track_id().at(mid));
-    const webrtc::Offer previous = webrtc::parse_offer(answer.sdp());
-    const webrtc::Offer next = webrtc::parse_offer(next_answer.sdp());
-    EXPECT_NE(next.fingerprint, previous.fingerprint);
-    EXPECT_GT(next.sections[1].ssrcs.front(), previous.sections[2].ssrcs.back());
+    EXPECT_EQ(webrtc::parse_offer(next_answer.sdp()).fingerprint,
+              webrtc::parse_offer(answer.sdp()).fingerprint);
+    const std::set<uint32_t> previous_ssrcs = std::exchange(transport.ssrcs, {});
+    connect_transport(transport, next_answer.sdp(), gateway_index);
+    ASSERT_THAT(transport.ssrcs, SizeIs(4));
+    EXPECT_GT(*transport.ssrcs.begin(), *previous_ssrcs.rbegin());
+  }
+}
+
+TEST_P(LiveKitTest, ResumptionWithoutUsableKeysLeadsToANewConnection) {
+  const Client first = connect_client({create_token("ann")});
+  const livekit::AccessToken early_token = first.take_token();
+  connect_transport(add_transport(), negotiate_sections(first, 1).sdp());
+  livekit::AccessToken forged_token = first.take_token();
+  (*forged_token.state.mutable_transports())[0].set_sealed_keys(forged_token.record);
+  for (const livekit::AccessToken& token : {early_token, forged_token}) {
+    const Client second = connect_client(token, true);
+    second.send_offer(1);
+    run_for(100ms);
+    EXPECT_THAT(second.take_responses(lk::SignalResponse::kAnswer), IsEmpty());
+    EXPECT_EQ(second.take_responses(lk::SignalResponse::kLeave).at(0).leave().action(),
+              lk::LeaveRequest::RECONNECT);
   }
 }
 
 TEST_P(LiveKitTest, ReconnectionThatItsClientHasAbandonedTakesNothingOver) {
   const Client client = connect_client({create_token("ann")});
-  connect_client(client.take_token(), true);
+  connect_transport(add_transport(), negotiate_sections(client, 1).sdp());
+  EXPECT_FALSE(connect_client(client.take_token(), true).websocket->is_closed);
   EXPECT_FALSE(client.websocket->is_closed);
+}
+
+TEST_P(LiveKitTest, OffersTracksAndReusesTheirSectionsOnASecondConnection) {
+  has_two_connections_ = true;
+  const Client client = connect_client({create_token("ann")});
+  EXPECT_TRUE(client.take_responses(lk::SignalResponse::kJoin).at(0).join().subscriber_primary());
+  ClientTransport& transport = add_transport();
+  connect_transport(transport, answer_offers(client).sdp());
+  for (size_t round = 1; round <= 3; ++round) {
+    testing::MemoryBrowser& browser = add_browser(1);
+    run_for(2s);
+    const lk::SessionDescription offer = answer_offers(client);
+    EXPECT_THAT(offer.sdp(), HasSubstr("a=setup:actpass"));
+    EXPECT_THAT(webrtc::parse_offer(offer.sdp()).sections, SizeIs(3));
+    run_for(1s);
+    EXPECT_THAT(transport.ssrcs, SizeIs(2 * round));
+    browser.session.leave_call(now());
+    run_for(1s);
+    EXPECT_THAT(answer_offers(client).mid_to_track_id(), IsEmpty());
+  }
+}
+
+// Swift's SDK waits for its peer connection before it sends a SyncState.
+TEST_P(LiveKitTest, OffersTheEarlierSectionsToAResumingClientThatSendsNothing) {
+  has_two_connections_ = true;
+  add_browser(1);
+  const Client first = connect_client({create_token("ann")});
+  const lk::SessionDescription offer = answer_offers(first);
+  ClientTransport& transport = add_transport();
+  connect_transport(transport, offer.sdp());
+  connect_transport(add_transport(), negotiate_sections(first, 1).sdp());
+  const Client second = connect_client(first.take_token(), true, 1);
+  const lk::SessionDescription next_offer = answer_offers(second);
+  for (const char* mid : {"1", "2"})
+    EXPECT_EQ(next_offer.mid_to_track_id().at(mid), offer.mid_to_track_id().at(mid));
+  transport.ssrcs.clear();
+  connect_transport(transport, next_offer.sdp(), 1);
+  EXPECT_THAT(transport.ssrcs, SizeIs(2));
+}
+
+// The SDKs of phones negotiate while they request the track.
+TEST_P(LiveKitTest, PublishesATrackThatIsRequestedAfterItsOffer) {
+  has_two_connections_ = true;
+  const Client observer = connect_client({create_token("bob")});
+  const Client client = connect_client({create_token("ann")});
+  lk::SignalRequest request;
+  request.mutable_offer()->set_sdp(std::regex_replace(
+      testing::kWebRtcOffer, std::regex("a=sendonly"), "a=sendonly\r\na=msid:- cid"));
+  client.send_request(request);
+  run_for(100ms);
+  EXPECT_THAT(client.take_responses(lk::SignalResponse::kAnswer).at(0).answer().sdp(),
+              HasSubstr("a=recvonly"));
+  const std::string sid = add_track(client, lk::CAMERA).track_published().track().sid();
+  run_for(1s);
+  EXPECT_EQ(answer_offers(observer).mid_to_track_id().at("1"), sid);
+}
+
+// Flutter's SDK had protocol 12 until 2026, and would take a LeaveRequest for the end of the call.
+TEST_P(LiveKitTest, DrainClosesTheWebSocketOfAClientThatKnowsNoLeaveActions) {
+  has_two_connections_ = true;
+  const Client current = connect_client({create_token("ann")});
+  protocol_ = 12;
+  const Client old = connect_client({create_token("bob")});
+  gateways_[0].get_core().start_drain(now());
+  run_for(3s);
+  EXPECT_EQ(current.take_responses(lk::SignalResponse::kLeave).at(0).leave().action(),
+            lk::LeaveRequest::RESUME);
+  EXPECT_THAT(old.take_responses(lk::SignalResponse::kLeave), IsEmpty());
+  EXPECT_TRUE(old.websocket->is_closed);
 }
 
 TEST_P(LiveKitTest, RecordOfALeftMemberLeadsToANewJoinWithTheBackendsToken) {
@@ -155,7 +336,10 @@ TEST_P(LiveKitTest, RecordOfALeftMemberLeadsToANewJoinWithTheBackendsToken) {
 }
 
 TEST_P(LiveKitTest, DamagedRecordLeadsToANewJoin) {
-  const Client resuming = connect_client({create_token("ann"), "damaged"}, true);
+  const Client first = connect_client({create_token("ann")});
+  connect_transport(add_transport(), negotiate_sections(first, 1).sdp());
+  const Client resuming =
+      connect_client({create_token("ann"), "damaged", first.take_token().state}, true);
   resuming.send_offer(1);
   run_for(100ms);
   EXPECT_TRUE(resuming.websocket->is_closed);
@@ -176,7 +360,8 @@ TEST_P(LiveKitTest, RefusesATrackThatTheTokenOrTheLimitForbids) {
 }
 
 TEST_P(LiveKitTest, KeepsOneWindowPerSenderForAClientWithoutDataChannels) {
-  LiveKitDataBridge bridge(add_participant(0).core, 0, [](ByteView) {});
+  LiveKitDataBridge bridge(add_participant(0).core,
+                           {.send_packet = [](ConnectionRole, ByteView) {}});
   for (uint64_t id = 1; id <= 1000; ++id) {
     for (const uint32_t sender_id : {1, 2})
       bridge.deliver_message(now(), {.sender_id = sender_id, .message_id = id});

@@ -4,6 +4,7 @@
 #include <sys/time.h>
 
 #include <atomic>
+#include <deque>
 #include <random>
 #include <thread>
 
@@ -47,6 +48,14 @@ struct Link {
     server->add_channel(100, "reliable");
   }
 
+  // Replaces the server like a gateway that is killed, with the packets in transit.
+  void continue_server(const Checkpoint& checkpoint) {
+    client_packets.clear();
+    server_packets.clear();
+    restart_server();
+    server->continue_association(checkpoint);
+  }
+
   void transmit_packet(ByteView packet, std::vector<Bytes>& queue) {
     EXPECT_LE(packet.size(), 1163);
     if (random() % 100 >= loss_percent) queue.emplace_back(packet.begin(), packet.end());
@@ -72,7 +81,7 @@ struct Link {
       run_steps(1);
       if (sent_count < count)
         sent_count += server->send_message(now, {"reliable", make_payload(sent_count)}, true);
-      while (const auto message = client.receive_message(now))
+      while (const auto message = client.receive_message())
         ASSERT_EQ(message->payload, make_payload(received_count++));
       ASSERT_LE(association.get_acknowledged_count(), received_count);
     }
@@ -112,7 +121,7 @@ TEST(AssociationTest, DoesNotRetransmitAnUnreliableMessage) {
   ASSERT_TRUE(link.server->send_message(link.now, {"reliable", "lost"}, false));
   link.loss_percent = 0;
   link.run_steps(1000);
-  EXPECT_FALSE(link.client.receive_message(link.now));
+  EXPECT_FALSE(link.client.receive_message());
   EXPECT_EQ(link.server->get_association().get_next_deadline(), kNever);
   link.transfer_messages(1);
 }
@@ -124,13 +133,13 @@ TEST(AssociationTest, StopsASenderWhoseMessagesAreNotRead) {
     link.run_steps(2);
     sent_count += link.client.send_message(link.now, {100, kBinary, true, std::string(8192, 'x')});
   }
-  EXPECT_LE(sent_count * 8192, 2 * kBufferBytes);
+  // An unread message stays in the buffer of its sender.
+  EXPECT_EQ(sent_count * 8192, kBufferBytes);
   size_t received_count = 0;
   for (size_t index = 0; index < 2000; ++index) {
     link.run_steps(1);
     received_count += link.server->receive_message(link.now).has_value();
   }
-  EXPECT_GT(sent_count, 16);
   EXPECT_EQ(received_count, sent_count);
 }
 
@@ -155,6 +164,93 @@ TEST(AssociationTest, RestartsThePeerOfAnEarlierEndpoint) {
   link.transfer_messages(5);
   link.restart_server();
   link.transfer_messages(5);
+}
+
+// Each server holds a message for a while, and has it only once it releases it.
+TEST(AssociationTest, SuccessorsWithOutdatedCheckpointsGetAllThatWasNotReleased) {
+  constexpr size_t kMessageCount = 400;
+  Link link;
+  link.transfer_messages(5);
+  link.loss_percent = 3;
+  Checkpoint checkpoint = link.server->get_association().get_checkpoint().value();
+  std::deque<ChannelMessage> held_messages;
+  size_t sent_count = 0;
+  size_t released_count = 0;
+  size_t server_count = 1;
+  for (size_t step = 1; released_count < kMessageCount; ++step) {
+    ASSERT_LT(step, 100'000);
+    if (step % 10 == 0 && sent_count < kMessageCount) {
+      sent_count +=
+          link.client.send_message(link.now, {100, kBinary, true, std::to_string(sent_count)});
+    }
+    if (step % 900 == 450) checkpoint = link.server->get_association().get_checkpoint().value();
+    if (step % 900 == 0) {
+      link.continue_server(checkpoint);
+      held_messages.clear();
+      ++server_count;
+    }
+    while (auto message = link.server->receive_message(link.now)) held_messages.push_back(*message);
+    if (link.random() % 4 == 0 && !held_messages.empty()) {
+      const size_t number = std::stoul(held_messages.front().payload);
+      ASSERT_LE(number, released_count);
+      released_count += number == released_count;
+      held_messages.pop_front();
+    }
+    link.server->get_association().hold_messages(
+        held_messages.empty() ? UINT64_MAX : held_messages.front().position);
+    link.run_steps(1);
+  }
+  EXPECT_GT(server_count, 4);
+  link.transfer_messages(5);
+}
+
+TEST(AssociationTest, SuccessorReportsAMessageWhoseBeginningWasAcknowledged) {
+  Link link;
+  link.run_steps(10);
+  const Checkpoint checkpoint = link.server->get_association().get_checkpoint().value();
+  // It exceeds the initial congestion window.
+  ASSERT_TRUE(link.client.send_message(link.now, {100, kBinary, true, std::string(16'000, 'x')}));
+  ASSERT_TRUE(link.client.send_message(link.now, {100, kBinary, true, "next"}));
+  while (link.server->get_association().get_checkpoint().value().received_position == 0) {
+    link.run_steps(1);
+    ASSERT_FALSE(link.server->receive_message(link.now));
+  }
+  link.run_steps(1);
+  link.continue_server(checkpoint);
+  std::optional<ChannelMessage> message;
+  for (size_t step = 0; step < 2000 && !message; ++step) {
+    link.run_steps(1);
+    message = link.server->receive_message(link.now);
+  }
+  EXPECT_EQ(message.value_or(ChannelMessage{}).payload, "next");
+  EXPECT_TRUE(link.server->get_association().take_loss());
+}
+
+TEST(AssociationTest, SuccessorGivesUpAPeerWithoutTheAssociation) {
+  Link link;
+  link.loss_percent = 100;
+  link.continue_server({.peer_tag = 1});
+  link.run_steps(2000);
+  EXPECT_TRUE(link.server->get_association().is_closed());
+}
+
+// The peer compares sequence numbers as RFC 1982 does.
+TEST(ContinuationTest, LeadsEveryStreamSequenceNumberToZero) {
+  for (uint32_t next_sequence = 0; next_sequence <= UINT16_MAX; next_sequence += 257) {
+    for (const uint64_t sent_count : {0, 16'384, 40'000, 65'535}) {
+      Continuation continuation({.acknowledged_tsn = 7, .sent_count = sent_count}, {100});
+      ASSERT_TRUE(continuation.handle_sack(Bytes{0, 0, 0, 7}));
+      Bytes packet(kHeaderBytes);
+      continuation.append_request(packet);
+      uint16_t expected_sequence = next_sequence;
+      for (const Chunk& chunk : split_chunks(packet)) {
+        const uint16_t sequence = read_word(chunk.value, 1);
+        if (static_cast<int16_t>(sequence - expected_sequence) >= 0)
+          expected_sequence = sequence + 1;
+      }
+      ASSERT_EQ(expected_sequence, 0);
+    }
+  }
 }
 
 TEST(AssociationTest, RunsOnSeveralThreads) {
@@ -192,8 +288,8 @@ TEST(DataChannelsTest, AcceptsAChannelThatThePeerOpens) {
   EXPECT_EQ(link.server->receive_message(link.now).value_or(ChannelMessage{}).label, "chat");
   EXPECT_TRUE(link.server->send_message(link.now, {"chat", "reply"}, true));
   link.run_steps(2);
-  EXPECT_EQ(link.client.receive_message(link.now).value_or(Message{}).payload, "\2");
-  EXPECT_EQ(link.client.receive_message(link.now).value_or(Message{}).stream_id, 2);
+  EXPECT_EQ(link.client.receive_message().value_or(Message{}).payload, "\2");
+  EXPECT_EQ(link.client.receive_message().value_or(Message{}).stream_id, 2);
 }
 
 }  // namespace

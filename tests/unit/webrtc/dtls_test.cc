@@ -38,9 +38,18 @@ TEST(DtlsTest, ServerRepeatsALostLastFlightAndCarriesData) {
   deliver_datagrams(0, server);
   ASSERT_TRUE(deliver_datagrams(1, client));
 
-  client.send_data(Bytes{1, 2});
-  deliver_datagrams(0, server);
-  EXPECT_THAT(server.take_data(), ::testing::ElementsAre(Bytes{1, 2}));
+  DtlsRecordLayer sender(client.export_record_keys().value(), 7, DtlsRecordLayer::kFirstSequence);
+  DtlsRecordLayer receiver(server.export_record_keys().value(), 9, DtlsRecordLayer::kFirstSequence);
+  const Bytes record = sender.seal_record(Bytes{1, 2});
+  // Every byte but the two of the version is authenticated.
+  for (size_t index = 3; index < record.size(); ++index) {
+    Bytes damaged_record = record;
+    damaged_record[index] ^= 1;
+    EXPECT_THAT(receiver.open_records(damaged_record), ::testing::IsEmpty());
+  }
+  EXPECT_THAT(sender.open_records(record), ::testing::IsEmpty());
+  EXPECT_THAT(receiver.open_records(record), ::testing::ElementsAre(Bytes{1, 2}));
+  EXPECT_THAT(receiver.open_records(record), ::testing::IsEmpty());
 }
 
 }  // namespace

@@ -91,6 +91,22 @@ TEST_P(SrtpOracleTest, RtcpIsAcceptedOnceByTheOtherBackend) {
   }
 }
 
+TEST_P(SrtpOracleTest, SuccessorFindsARolloverCountThatHasAdvanced) {
+  uint16_t sequence = 0;
+  const auto create_datagram = [&] {
+    return protect_packet(*oracle_, draw_packet(1, sequence += 1 << 14));
+  };
+  for (int step = 0; step < 40; ++step) unprotect_packet(*backend_, create_datagram());
+  EXPECT_EQ(backend_->list_rollover_counts(), (RolloverCounts{{1, 10}}));
+  for (int step = 0; step < 12; ++step) create_datagram();
+  const std::unique_ptr<SrtpBackend> successor = create_gcm_backend(keys_);
+  successor->set_rollover_counts(backend_->list_rollover_counts());
+  const Bytes datagram = create_datagram();
+  EXPECT_FALSE(unprotect_packet(*successor, datagram).empty());
+  EXPECT_TRUE(unprotect_packet(*successor, datagram).empty());
+  EXPECT_EQ(successor->list_rollover_counts(), (RolloverCounts{{1, 13}}));
+}
+
 TEST_P(SrtpOracleTest, TruncatedDatagramsAreRefused) {
   SrtpSession session(keys_);
   for (const Bytes& packet : {draw_packet(1, 1), rtp::RtcpWriter(1, "").get_datagram()}) {

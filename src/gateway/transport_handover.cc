@@ -1,0 +1,35 @@
+#include "gateway/transport_handover.h"
+
+#include "gateway/resumption_record.h"
+
+namespace listcast::gateway {
+namespace {
+
+// With it, neither kind of sealed text opens as the other.
+constexpr const char* kKeySuffix = " transport";
+
+}  // namespace
+
+std::string seal_transport_keys(CoreResources& resources, const TransportKeys& keys) {
+  Bytes bytes(sizeof(keys.srtp) + sizeof(keys.records));
+  ByteWriter writer(bytes);
+  writer.write(keys.srtp);
+  writer.write(keys.records);
+  const ResumptionRecord record{resources.host.get_wall_time() + kRecordLifetime,
+                                {},
+                                std::string(as_text(bytes)) + keys.local_fingerprint};
+  return seal_record(resources.config->keys.gateway.front() + kKeySuffix, record, resources.random);
+}
+
+std::optional<TransportKeys> open_transport_keys(const CoreResources& resources,
+                                                 const std::string& text) {
+  std::vector<std::string> keys = resources.config->keys.gateway;
+  for (std::string& key : keys) key += kKeySuffix;
+  const auto record = open_record(keys, resources.host.get_wall_time(), text);
+  if (!record) return std::nullopt;
+  ByteReader reader(as_bytes(record->state));
+  return TransportKeys{reader.read<webrtc::SrtpKeys>(), reader.read<webrtc::RecordKeys>(),
+                       std::string(as_text(reader.read_remainder()))};
+}
+
+}  // namespace listcast::gateway

@@ -1,0 +1,32 @@
+// Lets another gateway continue the DTLS and SRTP of a browser (journal/livekit.md).
+#pragma once
+
+#include <map>
+
+#include "gateway/core_resources.h"
+
+namespace listcast::gateway {
+
+struct TransportKeys {
+  webrtc::SrtpKeys srtp;
+  webrtc::RecordKeys records;
+  // Of the certificate that the browser has verified.
+  std::string local_fingerprint;
+};
+
+// It stays valid as long as a resumption record, while the connection advances.
+struct TransportHandover {
+  // Only gateways can read them.
+  std::string sealed_keys;
+  uint32_t highest_ssrc = 0;
+  uint64_t record_sequence = 0;
+  // Those above 0 of the browser's RTP streams, by SSRC.
+  std::map<uint32_t, uint32_t> rollover_counts;
+};
+
+std::string seal_transport_keys(CoreResources& resources, const TransportKeys& keys);
+// Returns nothing if `text` is damaged, or has expired.
+std::optional<TransportKeys> open_transport_keys(const CoreResources& resources,
+                                                 const std::string& text);
+
+}  // namespace listcast::gateway

@@ -1,0 +1,150 @@
+// The data channels of a LiveKit client that changes its gateway.
+#include <gmock/gmock.h>
+
+#include "gateway/livekit/data_bridge.h"
+#include "livekit/identifiers.h"
+#include "tests/unit/client/call_fixture.h"
+
+namespace listcast::gateway {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using ::testing::SizeIs;
+
+// The client is the first member. No packet to or from it is lost, so usrsctp needs no timer.
+class LiveKitDataTest : public client::CallFixture {
+ protected:
+  LiveKitDataTest() {
+    add_participants(3, 2);
+    join_all();
+    client_.add_channel(100, kReliableLabel);
+  }
+
+  void start_bridge(LiveKitDataBridge::Options options = {}) {
+    options.send_packet = [this](ConnectionRole, ByteView packet) {
+      to_client_.emplace_back(packet.begin(), packet.end());
+    };
+    options.save_state = [this] { saved_state_ = bridge_.value().describe_state(); };
+    bridge_.emplace(participants_[0].core, std::move(options));
+    bridge_->start_association(now(), ConnectionRole::kMain);
+    run_steps(100ms);
+  }
+
+  void run_steps(Duration duration) {
+    LiveKitDataBridge& bridge = bridge_.value();
+    for (const TimePoint end = now() + duration; now() < end; run_for(1ms)) {
+      for (const DataResult& result : std::exchange(participants_[0].data_results, {}))
+        bridge.handle_result(now(), result);
+      for (const Bytes& packet : std::exchange(to_gateway_, {}))
+        bridge.handle_packet(now(), ConnectionRole::kMain, packet);
+      if (now() >= bridge.get_next_deadline()) bridge.handle_timeout(now());
+      for (const Bytes& packet : std::exchange(to_client_, {}))
+        client_.get_association().handle_packet(now(), packet);
+      while (const auto message = client_.receive_message(now()))
+        EXPECT_TRUE(received_packets_.emplace_back().ParseFromString(message->payload));
+      client_.get_association().handle_timeout(now());
+    }
+  }
+
+  void send_packet(uint32_t sequence, const std::string& recipient_sid = "") {
+    lk::DataPacket packet;
+    packet.set_sequence(sequence);
+    packet.mutable_user()->set_payload("text");
+    if (!recipient_sid.empty()) packet.mutable_user()->add_destination_sids(recipient_sid);
+    ASSERT_TRUE(client_.send_message(now(), {kReliableLabel, packet.SerializeAsString()}, true));
+  }
+
+  uint64_t get_acknowledged_count() const {
+    return client_.get_association().get_acknowledged_count();
+  }
+
+  std::vector<std::string> take_failures() {
+    std::vector<std::string> failures;
+    for (const lk::DataPacket& packet : std::exchange(received_packets_, {})) {
+      if (packet.user().topic() == "listcast.data_failure")
+        failures.push_back(packet.user().payload());
+    }
+    return failures;
+  }
+
+  std::vector<Bytes> to_client_;
+  std::vector<Bytes> to_gateway_;
+  sctp::DataChannels client_{
+      [this](ByteView packet) { to_gateway_.emplace_back(packet.begin(), packet.end()); },
+      sctp::kPort, kMaxDataBytes};
+  std::optional<LiveKitDataBridge> bridge_;
+  livekit::state::DataState saved_state_;
+  std::vector<lk::DataPacket> received_packets_;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, LiveKitDataTest, ::testing::Values(1));
+
+TEST_P(LiveKitDataTest, AcknowledgesAMessageOnlyOnceItsRecipientsHaveIt) {
+  start_bridge();
+  send_packet(1);
+  for (int step = 0; step < 290 && get_acknowledged_count() == 0; ++step) run_steps(1ms);
+  EXPECT_EQ(get_acknowledged_count(), 1);
+  for (const size_t index : {1, 2}) EXPECT_THAT(participants_[index].data_messages, SizeIs(1));
+  EXPECT_FALSE(saved_state_.may_lose_messages());
+  start_bridge({.state = saved_state_, .is_resumed = true, .needs_first_packet = true});
+  EXPECT_THAT(received_packets_, IsEmpty());
+}
+
+TEST_P(LiveKitDataTest, NextGatewayReportsAMessageThatASilentRecipientMayLack) {
+  start_bridge();
+  participants_[2].port.is_stopped = true;
+  send_packet(1);
+  run_steps(250ms);
+  EXPECT_EQ(get_acknowledged_count(), 0);
+  run_steps(100ms);
+  EXPECT_EQ(get_acknowledged_count(), 1);
+  start_bridge({.state = saved_state_, .is_resumed = true});
+  EXPECT_THAT(take_failures(), ElementsAre(R"({"reason":"interrupted"})"));
+  run_steps(1100ms);
+  EXPECT_FALSE(saved_state_.may_lose_messages());
+}
+
+TEST_P(LiveKitDataTest, ReportsAResumptionBeforeTheFirstPacketOfAnSdkThatWouldDropIt) {
+  start_bridge({.needs_first_packet = true});
+  EXPECT_TRUE(received_packets_.at(0).has_rpc_request());
+  start_bridge({.state = saved_state_, .is_resumed = true, .needs_first_packet = true});
+  EXPECT_THAT(take_failures(), ElementsAre(HasSubstr("interrupted")));
+}
+
+TEST_P(LiveKitDataTest, DropsARepeatedPacketAndReportsASkippedOne) {
+  start_bridge();
+  for (const uint32_t sequence : {1, 1, 3, 2}) send_packet(sequence);
+  run_steps(200ms);
+  EXPECT_THAT(participants_[1].data_messages, SizeIs(2));
+  EXPECT_THAT(take_failures(), ElementsAre(R"({"reason":"skipped","sequence":2})"));
+}
+
+TEST_P(LiveKitDataTest, RepeatsNothingThatTheSyncStateNames) {
+  start_bridge();
+  lk::SyncState state;
+  lk::DataChannelReceiveState& entry = *state.add_datachannel_receive_states();
+  entry.set_publisher_sid(livekit::format_participant_sid(2));
+  entry.set_last_seq(5);
+  bridge_.value().restore_channels(state);
+  for (const uint64_t id : {5, 6})
+    bridge_.value().deliver_message(now(), {.sender_id = 2, .message_id = id});
+  run_steps(10ms);
+  ASSERT_THAT(received_packets_, SizeIs(1));
+  EXPECT_EQ(received_packets_[0].sequence(), 6);
+}
+
+TEST_P(LiveKitDataTest, OlderSdkSendsWithoutNumbersAndNamesRecipientsBySid) {
+  start_bridge();
+  const uint32_t member_id = participants_[2].core.get_member_id().value_or(0);
+  for (const char* suffix : {"", "", "0"})
+    send_packet(0, livekit::format_participant_sid(member_id) + suffix);
+  run_steps(200ms);
+  EXPECT_THAT(participants_[1].data_messages, IsEmpty());
+  EXPECT_THAT(participants_[2].data_messages, SizeIs(2));
+  EXPECT_THAT(take_failures(), ElementsAre(HasSubstr("unconfirmed")));
+  EXPECT_FALSE(saved_state_.has_numbered_packets());
+}
+
+}  // namespace
+}  // namespace listcast::gateway
