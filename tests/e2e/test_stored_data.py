@@ -122,3 +122,31 @@ def test_hosts_file_generates_the_same_nodes(tmp_path: Path) -> None:
         assert actual[key] == expected[key]
     for key in ["max_hold_time_ms", "drain_timeout_s", "telemetry"]:
         assert actual["relay"][key] == expected["relay"][key]
+
+
+@pytest.mark.usefixtures("namespace")
+def test_room_state_and_hidden_members_are_kept(
+    make_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    """The first program with room state wrote these files, before release 0.6.0.
+
+    They have a created call without members, and one with 12 visible and 4 hidden members, mutes,
+    grants and a profile. The backend had muted and demoted a member that has left.
+    """
+    fixture_directory = TEST_DIRECTORY / "room-state-0.6.0"
+    expected = json.loads((fixture_directory / "expected.json").read_bytes())
+    cluster = make_cluster()
+    restore_files(fixture_directory, cluster)
+    clock = SteppedClock(tmp_path)
+    clock.set_offset(expected["time"] - int(time.time()))
+    for name in cluster.read_nodes("directory"):
+        cluster.start_node(name, environment=clock.environment)
+    cluster.wait_until_ready(*cluster.processes)
+    calls = {name: cluster.run_json("call", "show", name) for name in expected["calls"]}
+    assert calls == expected["calls"]
+    cluster.run_command("call", "kick", "full", "m11")
+    with listcast.Context(cluster.cluster_file) as context:
+        listcast.Client(context, expected["demoted_token"]).join().wait()
+        members = cluster.run_json("call", "show", "full")["members"]
+    [member] = [member for member in members if member["identity"] == "demoted"]
+    assert not member["grants"]["publish"] and "microphone" in member["muted"]
