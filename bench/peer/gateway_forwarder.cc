@@ -95,8 +95,11 @@ class Gateways final : public Forwarder {
     for (const cluster::GatewayNode& node : cluster_.get_config().gateways) {
       std::vector<int> cpus = options_.forwarder_cpus;
       if (options_.gateway_count > 1) cpus = {cpus[processes_.size() % cpus.size()]};
-      processes_.push_back(cluster_.start_node("gateway", node.name, node.admin_address, cpus,
-                                               {"--max-connections", "10000"}));
+      std::vector<std::string> arguments{"--max-connections", "10000"};
+      if (const std::string file = options_.tls_file; !file.empty())
+        arguments.insert(arguments.end(), {"--tls-certificate", file, "--tls-key", file});
+      processes_.push_back(
+          cluster_.start_node("gateway", node.name, node.admin_address, cpus, arguments));
     }
   }
 
@@ -127,6 +130,7 @@ class Gateways final : public Forwarder {
     const std::vector<cluster::GatewayNode>& nodes = cluster_.get_config().gateways;
     browser::SessionOptions session_options{{nodes[participant_count_++ % nodes.size()].get_url()},
                                             cluster_.create_token(options)};
+    session_options.accepts_redirect = options_.accepts_redirect;
     const int64_t thread_count = nodes.size() > 1 ? 1 : std::ssize(options_.forwarder_cpus);
     join_time_ = std::max(join_time_ + kJoinInterval / thread_count, io::read_clock());
     return std::make_unique<GatewayTransport>(
@@ -137,7 +141,7 @@ class Gateways final : public Forwarder {
   const TrialOptions options_;
   LocalCluster cluster_;
   std::vector<io::ChildProcess> processes_;
-  http::AsyncClient http_client_{{}};
+  http::AsyncClient http_client_{options_.tls_file};
   size_t participant_count_ = 0;
   TimePoint join_time_;
 };
