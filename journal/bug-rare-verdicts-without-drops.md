@@ -57,3 +57,13 @@ and read late by a paused gateway in the other, so the discarded ones became a g
 | **Count a gap only if the packet before it arrived 500 ms or more after the new route** | Covers both. It ignores half a second of loss per new route, and a connection's first routes cost nothing. |
 
 `DelayedPacketAfterARestartOpensNoGap` and both seeds fail without the fix.
+
+## A lost correction (gateway seed 205642)
+
+A downlink only reordered, and its *uplink* lost 40%. The browser reported a packet as missing, and the feedback that reported its arrival was lost. Feedback has a counter, so the gateway now notices that,
+and forgets the packets that the lost feedback could have corrected: those of the previous feedback, and older ones as far as this link has been seen to reorder.
+Forgetting all 500 ms of open gaps was rejected by arithmetic: with 10% loss in both directions it hides two thirds of the loss. This rule hides a ninth
+(`LostFeedbackMakesNoReorderedPacketLostAndHidesLittleLoss`).
+
+Seed 205109 looked like an unreported gap (P4), and was the lab's fault. A browser got one packet of a stream, changed its gateway, and got the second sequence number of the same SSRC there.
+The format counts a change of the receiver's connection as a report, and the lab had inferred that change from the SSRC.

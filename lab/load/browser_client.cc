@@ -106,6 +106,7 @@ class BrowserClient::Stay final : private browser::SessionListener {
   }
 
   void handle_gateway_change(const std::string& url) override {
+    deliveries_.handle_connection_change();
     client_.set_gateway(url.empty() ? kNoEndpoint : client_.network_.find_gateway(url));
   }
 

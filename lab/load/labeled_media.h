@@ -41,6 +41,10 @@ class LabeledDeliveries {
 
   // `packet.sender_member_id` is the sender that the product has named.
   void record_packet(int64_t time_ns, const browser::ReceivedPacket& packet);
+  // A new connection reports every gap, although its SSRCs and sequence numbers can be the same.
+  void handle_connection_change() {
+    for (auto& [track, position] : positions_) position.ssrc = 0;
+  }
 
  private:
   struct Position {

@@ -15,7 +15,7 @@ void ArrivalLog::add_packet(TimePoint arrival_time, uint16_t transport_sequence)
   }
   last_arrival_time_ = arrival_time;
   if (std::cmp_less(index, counted_index_) || arrival_time < counting_start_time_)
-    loss_.add_late_arrival(transport_sequence);
+    loss_.add_late_arrival(arrival_time, transport_sequence);
   if (index < 0) return;
   if (index >= std::ssize(times_)) times_.resize(index + 1, kMissing);
   if (times_[index] != kMissing) return;

@@ -55,6 +55,7 @@ void Downlink::discard_packets(uint32_t ssrc) {
 std::vector<SharedPacket> Downlink::handle_feedback(TimePoint now,
                                                     const rtp::TransportFeedback& feedback) {
   std::vector<SharedPacket> lost_packets;
+  loss_.add_feedback(now, feedback.feedback_count);
   uint16_t sequence = feedback.base_sequence;
   std::optional<Duration> delay;
   const size_t covered_count = std::min(sent_packets_.size(), feedback.arrival_times.size());
@@ -64,7 +65,7 @@ std::vector<SharedPacket> Downlink::handle_feedback(TimePoint now,
   for (const std::optional<Duration>& arrival_time : feedback.arrival_times) {
     const uint16_t age = next_sequence_ - sequence++;
     if (age > sent_packets_.size() && arrival_time && now >= copy_end_time_)
-      loss_.add_late_arrival(next_sequence_ - age);
+      loss_.add_late_arrival(now, next_sequence_ - age);
     if (age == 0 || age > sent_packets_.size()) continue;
     // The feedback on any older packets was lost.
     while (sent_packets_.size() > age) sent_packets_.pop_front();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace listcast::webrtc {
 namespace {
@@ -44,12 +45,23 @@ void LossCounter::remove_stream(uint32_t ssrc) {
   std::erase_if(missing_packets_, [&](const auto& missing) { return missing.ssrc == ssrc; });
 }
 
-void LossCounter::add_late_arrival(uint16_t sequence) {
+void LossCounter::add_late_arrival(TimePoint now, uint16_t sequence) {
   const auto packet = std::ranges::partition_point(missing_packets_, [&](const auto& missing) {
     return static_cast<int16_t>(missing.sequence - sequence) < 0;
   });
   if (packet != missing_packets_.end() && packet->sequence == sequence) {
+    max_reorder_delay_ = std::max(max_reorder_delay_, now - packet->time);
     missing_packets_.erase(packet);
+  }
+}
+
+void LossCounter::add_feedback(TimePoint now, uint8_t feedback_count) {
+  const TimePoint previous_time = std::exchange(feedback_time_, now);
+  const uint8_t step = feedback_count - std::exchange(feedback_count_, feedback_count);
+  if (static_cast<int8_t>(step) <= 1) return;
+  while (!missing_packets_.empty() &&
+         missing_packets_.back().time + max_reorder_delay_ >= previous_time) {
+    missing_packets_.pop_back();
   }
 }
 

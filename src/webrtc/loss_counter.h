@@ -24,7 +24,10 @@ class LossCounter {
   // Forgets the stream's missing packets: the browser stopped receiving before it said so.
   void remove_stream(uint32_t ssrc);
   // Takes a packet that may have been missing at first.
-  void add_late_arrival(uint16_t sequence);
+  void add_late_arrival(TimePoint now, uint16_t sequence);
+  // Call it before the results of each feedback. A lost feedback may have reported late arrivals,
+  // so the missing packets that can have arrived in its time are forgotten.
+  void add_feedback(TimePoint now, uint8_t feedback_count);
   const LossCount& get_count() const { return count_; }
   // The loss ratio of about the last 1,000 packets, without the losses in a stream's first second.
   double get_recent_ratio() const { return recent_ratio_; }
@@ -42,6 +45,10 @@ class LossCounter {
   std::deque<MissingPacket> missing_packets_;
   LossCount count_;
   double recent_ratio_ = 0;
+  // The longest time from a packet's first result until its late arrival.
+  Duration max_reorder_delay_{};
+  TimePoint feedback_time_;
+  uint8_t feedback_count_ = 0;
 };
 
 }  // namespace listcast::webrtc

@@ -96,6 +96,22 @@ TEST(LossCounterTest, ReorderedPacketsOfADownlinkAreNotLost) {
   EXPECT_EQ(downlink.get_loss().lost_count, kExpectedLostCount);
 }
 
+// Each feedback misses one of its 10 packets, and every tenth feedback is lost.
+TEST(LossCounterTest, LostFeedbackMakesNoReorderedPacketLostAndHidesLittleLoss) {
+  for (const bool is_reordered : {true, false}) {
+    LossCounter counter;
+    TimePoint now{1s};
+    for (int group = 0; group < 1000; ++group, now += kGroupInterval) {
+      if (group % 10 == 9) continue;
+      counter.add_feedback(now, group);
+      if (is_reordered) counter.add_late_arrival(now, 10 * (group - 1) + kLateIndex);
+      for (int index = 0; index < 10; ++index)
+        counter.add_result(now, 10 * group + index, index == kLateIndex);
+    }
+    EXPECT_NEAR(counter.get_count().lost_count, is_reordered ? 0 : 800, is_reordered ? 0 : 5);
+  }
+}
+
 TEST(LossCounterTest, PacketsBeforeAndAfterAStreamsNegotiationAreNotLost) {
   LossCounter counter;
   TimePoint now{1s};
