@@ -161,6 +161,7 @@ class GatewayPerCore final : public Forwarder {
 
   std::vector<pid_t> list_pids() const override {
     std::vector<pid_t> pids;
+    pids.reserve(clusters_.size());
     for (const Gateways& cluster : clusters_) pids.push_back(cluster.list_pids().front());
     return pids;
   }

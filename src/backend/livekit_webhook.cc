@@ -46,6 +46,7 @@ std::vector<std::string> format_livekit_events(const directory::EventBatch& batc
   constexpr std::array kEventNames = {"participant_joined", "participant_left", "room_finished",
                                       "room_started"};
   std::vector<Roster> rosters;
+  rosters.reserve(batch.values.size());
   for (const directory::ValuePointer& value : batch.values)
     rosters.push_back(membership::decode_roster(value->roster()).value_or(Roster{}));
   std::vector<std::string> bodies;

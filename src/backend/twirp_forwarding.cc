@@ -50,6 +50,7 @@ http::HttpResponse forward_twirp_request(const cluster::ClusterConfig& cluster,
     return make_twirp_error("unauthenticated", "the Authorization header has no bearer token");
   SystemRandom random;
   std::vector<const cluster::DirectoryNode*> nodes;
+  nodes.reserve(cluster.directories.size());
   for (const cluster::DirectoryNode& node : cluster.directories) nodes.push_back(&node);
   std::ranges::shuffle(nodes, random);
   std::stable_partition(nodes.begin(), nodes.end(),

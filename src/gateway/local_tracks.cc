@@ -84,7 +84,8 @@ void LocalTracks::update_tracks(TimePoint now, client::ClientCore& core) {
     TrackConfig config{publication.codec->kind, std::string(publication.codec->name),
                        publication.label,
                        choose_simulcast_group(core.list_local_tracks(), publication)};
-    for (; config.layer < publication.layer_count; ++config.layer) {
+    for (size_t layer = 0; layer < publication.layer_count; ++layer) {
+      config.layer = static_cast<uint8_t>(layer);
       if (find_track_id(mid, config.layer)) continue;
       const PublishResult result = core.publish_track(now, config);
       if (result.error == ErrorCode::kOk) add_layer(result.track_id, mid, config);

@@ -259,7 +259,7 @@ History::~History() = default;
 std::filesystem::path History::replace_damaged_file(const std::filesystem::path& file,
                                                     const Retention& retention, double now) {
   const std::string new_file = file.string() + ".new";
-  const std::string damaged_file = fmt::format("{}.damaged-{:.0f}", file.string(), now);
+  std::string damaged_file = fmt::format("{}.damaged-{:.0f}", file.string(), now);
   std::filesystem::remove(new_file);
   {
     History history(new_file, retention);

@@ -224,7 +224,7 @@ class DirectoryNode {
                  state.is_current ? "the disk matches the restart marker"
                                   : "the disk is not known to be current, so recovery follows");
     // Tasks of an earlier storage may still be queued.
-    const auto post = [this, generation = ++storage_generation_](auto task) {
+    const auto post = [this, generation = ++storage_generation_](const auto& task) {
       loop_.post([this, generation, task] {
         if (replica_ && generation == storage_generation_) task();
       });

@@ -42,14 +42,14 @@ std::string ReplicaBlobs::peek_blob(const std::string& key) {
 }
 
 std::string ReplicaBlobs::read_blob(const std::string& key) {
-  return wait_for_blob(access_, [&](Replica& replica, auto handle_commit) {
+  return wait_for_blob(access_, [&](Replica& replica, const auto& handle_commit) {
     replica.read_register(io::read_clock(), make_register_name(key), handle_commit);
   });
 }
 
 bool ReplicaBlobs::replace_blob(const std::string& key, const std::string& expected,
                                 const std::string& blob) {
-  return blob == wait_for_blob(access_, [&](Replica& replica, auto handle_commit) {
+  return blob == wait_for_blob(access_, [&](Replica& replica, const auto& handle_commit) {
            replica.replace_blob(io::read_clock(), make_register_name(key), expected, blob,
                                 handle_commit);
          });

@@ -124,6 +124,7 @@ std::string read_optional_text(const char* text) {
 
 std::vector<std::string> read_texts(const char* const* texts, size_t count, std::string_view name) {
   std::vector<std::string> copies;
+  copies.reserve(count);
   for (size_t index = 0; index < count; ++index) {
     copies.emplace_back(
         require_pointer(require_pointer(texts, name)[index], fmt::format("{}[{}]", name, index)));

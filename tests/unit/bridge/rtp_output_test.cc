@@ -249,6 +249,7 @@ TEST_F(OutputTableTest, IdentityKeepsItsPortAndItsPlayerUntilTheRejoinTimeout) {
 
 TEST_F(OutputTableTest, OnlyTheLatestDeparturesKeepTheirPorts) {
   std::vector<uint16_t> ports;
+  ports.reserve(OutputTable::kMaxDepartureCount + 2);
   for (uint32_t index = 0; index < OutputTable::kMaxDepartureCount + 2; ++index)
     ports.push_back(join_member(index + 1, member_.identity + "-" + std::to_string(index)));
   EXPECT_THAT(sink_.datagrams, ElementsAre(Pair(ports[0] + 1, testing::_)));

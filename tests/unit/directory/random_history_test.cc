@@ -137,6 +137,7 @@ class RandomHistoryTest : public RecoveryFixture, public ::testing::WithParamInt
       ASSERT_THAT(result.status,
                   ::testing::AnyOf(AdminResult::Status::kSaved, AdminResult::Status::kNotFound));
       std::vector<std::string> identities;
+      identities.reserve(result.roster.members.size());
       for (const auto& member : result.roster.members) identities.push_back(member.identity);
       ASSERT_THAT(identities, ::testing::IsSupersetOf(calls[name].saved)) << name;
       ASSERT_THAT(identities, ::testing::IsSubsetOf(calls[name].possible)) << name;
@@ -153,6 +154,7 @@ class RandomHistoryTest : public RecoveryFixture, public ::testing::WithParamInt
       if (!nodes[node].replica) start_node(node, nodes[node].options);
     }
     std::vector<ShardContent> backup;
+    backup.reserve(kShardCount);
     for (uint32_t index = 0; index < kShardCount; ++index) backup.push_back(export_shard(index));
     const bool is_unattended = replace_disks();
     restart_nodes_with_faults();

@@ -258,6 +258,7 @@ std::vector<std::string> DirectoryTest::read_identities(size_t node_index,
       run_admin_request(node_index, {AdminRequest::Action::kShow, call_name});
   EXPECT_NE(result.roster.version, 0) << "status " << int{to_integer(result.status)};
   std::vector<std::string> identities;
+  identities.reserve(result.roster.members.size());
   for (const auto& member : result.roster.members) identities.push_back(member.identity);
   return identities;
 }

@@ -46,6 +46,7 @@ struct Chain {
   template <typename Value>
   std::vector<Value> list_values(Value Packet::*field) const {
     std::vector<Value> values;
+    values.reserve(played.size());
     for (const Bytes& datagram : played) values.push_back(parse_packet(datagram).value().*field);
     return values;
   }
