@@ -82,6 +82,21 @@ def test_page_updates_its_profile_in_order_once_it_has_the_grant(call):
     call.ann.wait_for_script("return room.remoteParticipants.get('pat').attributes.hand === '2'")
 
 
+def test_text_that_is_cut_inside_an_emoji_blocks_no_message_or_update(call):
+    call.cluster.run_command("call", "update-member", "standup", "pat", "--update-profile=true")
+    cut_text, expected = "\\ud83d 😀 \ud83d", "\\ud83d 😀 \ufffd"
+    call.pat.run_script(
+        """for (const topic of [values[0], "next"])
+            room.localParticipant.sendData(Uint8Array.of(65), { topic });
+        room.localParticipant.updateProfile({ attributes: { [values[0]]: values[0] } });""",
+        cut_text,
+    )
+    wait_until(lambda: call.ann.list_texts("pat", "next"))
+    assert call.ann.list_texts("pat", expected) == ["A"]
+    script = "return room.remoteParticipants.get('pat').attributes[values[0]] === values[0]"
+    call.ann.wait_for_script(script, expected)
+
+
 def test_backend_message_reaches_both_clients(call):
     call.pat.run_script("room.on('dataReceived', (message) => (window.received = message))")
     call.backend.run_script("await rooms.sendData('standup', Uint8Array.of(65), 0, {topic: 't'})")

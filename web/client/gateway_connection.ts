@@ -2,7 +2,7 @@ import { JOIN_CANCELLATION } from "./leave.js";
 import { Liveness } from "./liveness.js";
 import { MediaConnection } from "./media_connection.js";
 import type { MediaConnectionHost } from "./media_connection.js";
-import { ListcastError } from "./protocol.js";
+import { ListcastError, serializeMessage } from "./protocol.js";
 import type {
   BrowserMessage,
   DesiredState,
@@ -116,7 +116,7 @@ export class GatewayConnection {
   }
 
   sendMessage(message: BrowserMessage): boolean {
-    if (this.isOpen()) this.socket?.send(JSON.stringify(message));
+    if (this.isOpen()) this.socket?.send(serializeMessage(message));
     return this.isOpen();
   }
 

@@ -235,3 +235,13 @@ export function checkText(name: string, text: string, maxBytes: number): string 
   const message = `${name} has ${bytes.length} bytes; the limit is ${maxBytes}`;
   throw new ListcastError("invalid_message", message);
 }
+
+/**
+ * Replaces unpaired surrogates, as in a text that was cut inside an emoji. JSON.stringify escapes
+ * exactly those, and the gateway's parser would refuse the whole message.
+ */
+export function serializeMessage(message: BrowserMessage): string {
+  return JSON.stringify(message).replace(/\\(?:ud[89a-f]..|.)/g, (escape) =>
+    escape.length > 2 ? "\ufffd" : escape,
+  );
+}
