@@ -138,6 +138,7 @@ void GatewayConnection::handle_packet(const ReceivedPacket& packet) {
   for (size_t index = 0; index < section_tracks_.size() && is_active_; ++index) {
     const std::optional<RemoteTrack>& track = section_tracks_[index];
     if (!track || PeerConnection::get_receive_mid(index) != packet.mid) continue;
+    if (predecessor_ != nullptr) predecessor_->stop_receiver(*track);
     ReceivedPacket attributed_packet = packet;
     attributed_packet.sender_member_id = track->member_id;
     return listener_.handle_packet(attributed_packet);
@@ -163,12 +164,17 @@ void GatewayConnection::send_state() {
 
 void GatewayConnection::stop_unused_receivers() {
   const std::vector<RemoteTrack> tracks = room_.list_subscribed_tracks();
-  for (size_t index = 0; index < section_tracks_.size(); ++index) {
-    std::optional<RemoteTrack>& track = section_tracks_[index];
-    if (!track || track->member_id == 0 || std::ranges::count(tracks, *track) > 0) continue;
-    track.reset();
-    media.stop_receiver(PeerConnection::get_receive_mid(index));
+  for (const std::optional<RemoteTrack>& track : section_tracks_) {
+    if (track && track->member_id != 0 && std::ranges::count(tracks, *track) == 0)
+      stop_receiver(*track);
   }
+}
+
+void GatewayConnection::stop_receiver(const RemoteTrack& track) {
+  const auto section = std::ranges::find(section_tracks_, track);
+  if (section == section_tracks_.end()) return;
+  section->reset();
+  media.stop_receiver(PeerConnection::get_receive_mid(section - section_tracks_.begin()));
 }
 
 void GatewayConnection::send_offer() {

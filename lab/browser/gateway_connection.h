@@ -40,6 +40,10 @@ class GatewayConnection final : private MediaListener {
   bool send_message(const nlohmann::json& message);
   // Sends whatever differs from the room, now or after the pending answer.
   void synchronize_room();
+  // Ends the delivery of the tracks that the room no longer has, which needs no gateway.
+  void stop_unused_receivers();
+  // Each track of `predecessor`, which may be null, ends with its first packet here.
+  void set_predecessor(GatewayConnection* predecessor) { predecessor_ = predecessor; }
   // Returns the next message for the session, after it has been applied here. A failure of the
   // connection is an `error` that is `fatal`, and the opening of its socket has the type `open`.
   std::optional<nlohmann::json> take_message();
@@ -62,7 +66,7 @@ class GatewayConnection final : private MediaListener {
   void adopt_socket(SocketRace::Attempt attempt);
   void apply_message(nlohmann::json& message);
   void send_state();
-  void stop_unused_receivers();
+  void stop_receiver(const RemoteTrack& track);
   void send_offer();
 
   Page& page_;
@@ -75,6 +79,7 @@ class GatewayConnection final : private MediaListener {
   std::unique_ptr<WebSocket> websocket_;
   Duration open_duration_{};
   std::unique_ptr<UdpPort> port_;
+  GatewayConnection* predecessor_ = nullptr;
   bool is_open_ = false;
   bool is_active_ = false;
   bool has_dtls_failed_ = false;

@@ -170,12 +170,12 @@ JitterBuffer* PeerConnection::find_receiver(uint32_t ssrc) {
   return entry == receivers_by_ssrc_.end() ? nullptr : entry->second;
 }
 
-void PeerConnection::send_media(TimePoint now, const MediaPacket& media) {
-  if (!is_connected()) return;
-  if (media.is_video && !has_sent_keyframe_) {
-    has_sent_keyframe_ = media.is_keyframe && media.is_start_of_frame;
-    if (!has_sent_keyframe_) return listener_.handle_video_start();
+bool PeerConnection::send_media(TimePoint now, const MediaPacket& media) {
+  if (!can_send(media.is_video, media.is_keyframe && media.is_start_of_frame)) {
+    if (is_connected()) listener_.handle_video_start();
+    return false;
   }
+  has_sent_keyframe_ |= media.is_video;
   Sender& sender = senders_[media.is_video];
   rtp::Packet packet = sender.packetizer.packetize_media(now, media);
   sender.report.ntp_time =
@@ -197,6 +197,7 @@ void PeerConnection::send_media(TimePoint now, const MediaPacket& media) {
     }
   }
   send_packet(packet, media.is_video);
+  return true;
 }
 
 void PeerConnection::send_packet(rtp::Packet packet, bool is_video) {

@@ -62,7 +62,12 @@ class PeerConnection {
   // Returns whether anything but ICE checks has arrived, and has left, since the previous call.
   std::pair<bool, bool> take_activity() { return std::exchange(activity_, {}); }
 
-  void send_media(TimePoint now, const MediaPacket& media);
+  // False without a connection, and for the video before its first keyframe.
+  bool can_send(bool is_video, bool starts_keyframe) const {
+    return is_connected() && (!is_video || has_sent_keyframe_ || starts_keyframe);
+  }
+  // Returns false unless can_send.
+  bool send_media(TimePoint now, const MediaPacket& media);
   // Ignores the datagrams of other sources than its server. Throws webrtc::DtlsError.
   void handle_datagram(TimePoint now, TimePoint arrival_time, const SocketAddress& source,
                        ByteView datagram);

@@ -23,6 +23,10 @@ constexpr Duration kMaxStandbyRetryInterval = 8s;
 // The pages of a failed gateway replace their standbys at random times within it.
 constexpr Duration kStandbyJitter = 1s;
 constexpr Duration kJoinRetryTimeout = 30s;
+// Each exceeds a round trip: the wait for `handover_ready`, and the new gateway's 2 s after
+// `resume`.
+constexpr Duration kHandoverTimeout = 1s;
+constexpr Duration kPredecessorLifetime = 2500ms;
 constexpr size_t kMaxSiteCountWithoutDirectory = 3;
 
 bool is_among(std::string_view code, Codes codes) {
@@ -58,7 +62,9 @@ bool Session::is_ready() const {
 }
 
 void Session::send_media(TimePoint now, const MediaPacket& media) {
-  if (active_) active_->media.send_media(now, media);
+  const bool uses_active = active_ && (active_->is_joined || !predecessor_);
+  if (uses_active && active_->media.send_media(now, media)) return;
+  if (predecessor_) predecessor_->media.send_media(now, media);
 }
 
 uint64_t Session::set_excluded(const std::string& identity, bool is_excluded) {
@@ -92,7 +98,7 @@ void Session::leave_call(TimePoint now) {
 
 void Session::handle_datagram(TimePoint now, TimePoint arrival_time, uint16_t port_number,
                               const SocketAddress& source, ByteView datagram) {
-  for (GatewayConnection* connection : {active_.get(), standby_.get()}) {
+  for (GatewayConnection* connection : list_connections()) {
     if (connection == nullptr || connection->get_port_number() != port_number) continue;
     connection->handle_datagram(now, arrival_time, source, datagram);
   }
@@ -107,7 +113,7 @@ void Session::handle_timeout(TimePoint now) {
     tick_time_ += std::min(elapsed_time, kMaxTickDuration);
     if (!has_ended_ && !leave_) handle_tick();
   }
-  for (GatewayConnection* connection : {active_.get(), standby_.get()}) {
+  for (GatewayConnection* connection : list_connections()) {
     if (connection != nullptr) connection->media.handle_timeout(now);
   }
   if (const std::optional<bool> is_saved = leave_ ? leave_->poll_result(now) : std::nullopt) {
@@ -117,9 +123,11 @@ void Session::handle_timeout(TimePoint now) {
 
 TimePoint Session::get_next_deadline() const {
   if (has_ended_) return kNever;
-  return std::min({real_tick_time_ + kTickInterval,
-                   active_ ? active_->media.get_next_deadline() : kNever,
-                   standby_ ? standby_->media.get_next_deadline() : kNever});
+  TimePoint deadline = real_tick_time_ + kTickInterval;
+  for (const GatewayConnection* connection : list_connections()) {
+    if (connection != nullptr) deadline = std::min(deadline, connection->media.get_next_deadline());
+  }
+  return deadline;
 }
 
 bool Session::is_urgent() const {
@@ -132,7 +140,9 @@ json Session::create_join_request() {
     return {{"type", "join"},
             {"token", options_.token},
             {"accepts_redirect", options_.accepts_redirect}};
-  return {{"type", "resume"}, {"record", record_}, {"attempt", ++attempt_count_}};
+  json request{{"type", "resume"}, {"record", record_}, {"attempt", ++attempt_count_}};
+  if (predecessor_) request["handover"] = true;
+  return request;
 }
 
 json Session::create_leave_request() {
@@ -146,6 +156,7 @@ Session::Connection Session::create_connection(const Candidates& candidates, jso
 
 void Session::activate_connection(Connection connection, json request) {
   active_ = std::move(connection);
+  active_->set_predecessor(predecessor_.get());
   active_->activate_connection(std::move(request));
   if (active_->is_open()) listener_.handle_gateway_change(active_->url);
 }
@@ -153,6 +164,7 @@ void Session::activate_connection(Connection connection, json request) {
 void Session::synchronize_connections() {
   if (active_) active_->synchronize_room();
   if (standby_) standby_->synchronize_room();
+  if (predecessor_) predecessor_->stop_unused_receivers();
 }
 
 // A failure replaces `connection`, and the loop continues with its successor.
@@ -197,6 +209,10 @@ void Session::handle_message(const json& message) {
     early_messages_.push_back(message);
   } else if (type == "draining") {
     is_draining_ = true;
+  } else if (type == "handover_ready") {
+    complete_handover();
+  } else if (message.at("type") == "error" && message["request"] == "hand_over") {
+    handover_deadline_ = tick_time_;
   } else if (type == "isolated") {
     handle_isolation();
   } else if (type == "speakers") {
@@ -245,6 +261,10 @@ void Session::handle_isolation() {
 void Session::handle_tick() {
   if (active_) active_->handle_tick();
   if (standby_) standby_->handle_tick();
+  if (predecessor_ && tick_time_ >= predecessor_end_time_) {
+    active_->set_predecessor(nullptr);
+    predecessor_.reset();
+  }
   check_timeouts();
   compare_health();
   apply_policy();
@@ -297,10 +317,27 @@ void Session::apply_policy() {
     open_standby({target_url_});
   } else if ((is_draining_ || has_target || isolation_.is_move_due(tick_time_)) && standby_ &&
              standby_->liveness.has_media(tick_time_)) {
-    fail_connection(active_, "draining");
+    const bool is_cut_off = isolation_.is_ongoing(tick_time_) || partition_search_;
+    if (is_cut_off || standby_->url == active_->url || tick_time_ >= handover_deadline_) {
+      fail_connection(active_, "draining");
+    } else {
+      request_handover();
+    }
   } else if (standby_ && !policy_.is_suspecting() && !has_target) {
     if (standby_->url == active_->url || is_standby_provisional_) standby_.reset();
   }
+}
+
+void Session::request_handover() {
+  if (handover_deadline_ != kNever || predecessor_ || !standby_->is_negotiated()) return;
+  handover_deadline_ = tick_time_ + kHandoverTimeout;
+  active_->send_message({{"type", "hand_over"}});
+}
+
+void Session::complete_handover() {
+  if (std::exchange(handover_deadline_, kNever) == kNever) return;
+  if (standby_ && standby_->liveness.has_media(tick_time_))
+    fail_connection(active_, "draining", /*is_handover=*/true);
 }
 
 void Session::compare_health() {
@@ -371,7 +408,7 @@ void Session::schedule_retry() {
   retry_time_ = tick_time_ + page_.random.draw_duration(delay / 2, delay * 3 / 2);
 }
 
-void Session::fail_connection(Connection& connection, const std::string& code) {
+void Session::fail_connection(Connection& connection, const std::string& code, bool is_handover) {
   const bool was_active = connection == active_;
   Connection failed = std::move(connection);
   // The gateway keeps a member whose record it has sent, although that may never have arrived.
@@ -400,10 +437,19 @@ void Session::fail_connection(Connection& connection, const std::string& code) {
   listener_.handle_gateway_change("");
   early_messages_.clear();
   is_draining_ = false;
+  handover_deadline_ = kNever;
   isolation_.handle_move();
   partition_search_.reset();
   policy_ = {};
   if (record_.empty()) return handle_failed_join(*failed, code);
+  if (predecessor_ && !failed->is_joined && code == "draining") {
+    // The standby had ended before `resume` arrived, so the predecessor still is the member.
+    active_ = std::move(predecessor_);
+    is_draining_ = true;
+    return listener_.handle_gateway_change(active_->url);
+  }
+  predecessor_ = is_handover ? std::move(failed) : nullptr;
+  predecessor_end_time_ = tick_time_ + kPredecessorLifetime;
   failed.reset();
   replace_active_connection(code);
 }
@@ -448,6 +494,7 @@ void Session::close_connections() {
   if (active_) listener_.handle_gateway_change("");
   active_.reset();
   standby_.reset();
+  predecessor_.reset();
   partition_search_.reset();
 }
 

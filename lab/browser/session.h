@@ -55,6 +55,11 @@ class Session {
 
   // The packet leaves with the next handle_timeout, or is lost without a connection.
   void send_media(TimePoint now, const MediaPacket& media);
+  // Whether such a packet would still leave on the connection before a handover.
+  bool uses_predecessor(bool is_video, bool starts_keyframe) const {
+    return predecessor_ &&
+           !(active_->is_joined && active_->media.can_send(is_video, starts_keyframe));
+  }
   // Returns the new Room::filter_version.
   uint64_t set_excluded(const std::string& identity, bool is_excluded);
   void leave_call(TimePoint now);
@@ -84,6 +89,9 @@ class Session {
   void handle_tick();
   void check_timeouts();
   void apply_policy();
+  // Starts or continues a move to the standby that the active gateway takes part in.
+  void request_handover();
+  void complete_handover();
   void check_health();
   void open_connections();
   void compare_health();
@@ -92,7 +100,11 @@ class Session {
   void open_standby(std::vector<std::string> urls);
   void schedule_retry();
 
-  void fail_connection(Connection& connection, const std::string& code);
+  // With `is_handover`, the connection becomes the predecessor.
+  void fail_connection(Connection& connection, const std::string& code, bool is_handover = false);
+  std::array<GatewayConnection*, 3> list_connections() const {
+    return {active_.get(), standby_.get(), predecessor_.get()};
+  }
   void handle_failed_join(const GatewayConnection& connection, const std::string& code);
   void replace_active_connection(const std::string& code);
   void close_connections();
@@ -117,6 +129,11 @@ class Session {
 
   Connection active_;
   Connection standby_;
+  // The active connection before a handover. It carries media until predecessor_end_time_.
+  Connection predecessor_;
+  TimePoint predecessor_end_time_;
+  // Of the active gateway's answer to `hand_over`.
+  TimePoint handover_deadline_ = kNever;
   // It was opened because the active connection was suspect, at whichever gateway answered first.
   bool is_standby_provisional_ = false;
   FailoverPolicy policy_;

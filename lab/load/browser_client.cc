@@ -239,9 +239,11 @@ void BrowserClient::send_due_media(Stay& stay) {
   while (stay.membership && source_.get_next_time() <= context_.now) {
     context_.thread.record_lateness(context_.now - source_.get_next_time());
     const MediaPacket packet = source_.take_packet();
+    const bool uses_predecessor = stay.session.uses_predecessor(
+        packet.is_video, packet.flags.is_keyframe && packet.is_start_of_frame);
     const MediaLabel label{participant_, stay.membership->member_id,
                            stay.next_sequences[packet.is_video]++, packet.is_video,
-                           connection_count_};
+                           static_cast<uint8_t>(connection_count_ - uses_predecessor)};
     const browser::MediaPacket media =
         create_labeled_packet(call_index_, label, packet, context_.payload_buffer);
     record_send(packet, label.track, uint32_t{label.sequence}, get_payload_size(media));

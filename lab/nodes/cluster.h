@@ -22,6 +22,8 @@ class Node {
   // Sends SIGKILL without waiting, so that many nodes can die at once. kill_process must follow.
   virtual void begin_kill() {}
   virtual void kill_process() = 0;
+  // Sends SIGTERM. The exit that follows is no crash.
+  virtual void start_drain() = 0;
   virtual void pause_process() = 0;
   virtual void resume_process() = 0;
   virtual void set_cpu_limit(std::optional<double> /*core_count*/) {}

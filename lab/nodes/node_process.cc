@@ -77,7 +77,13 @@ void NodeProcess::begin_kill() {
 void NodeProcess::kill_process() {
   throttle_.reset();
   process_.reset();
-  is_paused_ = false;
+  is_paused_ = is_draining_ = false;
+}
+
+void NodeProcess::start_drain() {
+  if (!process_) return;
+  process_->send_signal(SIGTERM);
+  is_draining_ = true;
 }
 
 void NodeProcess::pause_process() {
@@ -137,7 +143,9 @@ std::optional<std::string> NodeProcess::detect_crash() {
       status.si_pid == 0) {
     return {};
   }
+  const bool has_drained = is_draining_ && status.si_code == CLD_EXITED && status.si_status == 0;
   kill_process();
+  if (has_drained) return {};
   return fmt::format("{} ended unexpectedly with {} {}; see {}", name_,
                      status.si_code == CLD_EXITED ? "exit code" : "signal", status.si_status,
                      spawn_options_.log_file.string());

@@ -33,6 +33,7 @@ class NodeProcess final : public Node {
   void start_process() override;
   void begin_kill() override;
   void kill_process() override;
+  void start_drain() override;
   void pause_process() override;
   void resume_process() override;
   void set_cpu_limit(std::optional<double> core_count) override;
@@ -60,6 +61,7 @@ class NodeProcess final : public Node {
   std::optional<CpuThrottle> throttle_;
   std::vector<io::FileDescriptor> held_ports_;
   bool is_paused_ = false;
+  bool is_draining_ = false;
 };
 
 }  // namespace listcast::lab

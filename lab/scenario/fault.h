@@ -26,6 +26,7 @@ enum class FaultAction : uint8_t {
   kRelayStall,
   kHostStall,
   kHeal,
+  kDrain,
 };
 
 struct Fault {

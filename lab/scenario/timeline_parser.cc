@@ -28,7 +28,8 @@ constexpr std::string_view kActionNames[] = {"kill",
                                              "relay_overload",
                                              "relay_stall",
                                              "host_stall",
-                                             "heal"};
+                                             "heal",
+                                             "drain"};
 constexpr std::string_view kTargetTypeNames[] = {
     "relay",      "relay_machine",      "relay_link",   "site_link", "home_link",   "site",
     "all_relays", "directory_replicas", "participants", "gateway",   "gateway_link"};
@@ -284,6 +285,7 @@ class TimelineParser {
         allow_keys({});
         field["target"].check_keys({"fault"});
         break;
+      case FaultAction::kDrain:
       case FaultAction::kPause:
       case FaultAction::kResume:
         allow_keys({});

@@ -61,6 +61,12 @@ void FaultInjector::apply_action(size_t fault_index, const ResolvedTarget& targe
         if (node >= run_.layout.server_count) return;
         process.set_cpu_limit(fault.cpu_quota_fraction * run_.sampler.get_recent_core_count(node));
       });
+    case FaultAction::kDrain:
+      visit_local_nodes(target, [&](EndpointIndex node, Node& process) {
+        if (node >= run_.layout.server_count) throw StepError("only relays and gateways drain");
+        process.start_drain();
+      });
+      return set_stopped(target, true);
     case FaultAction::kHostStall:
       return run_.stall_host(fault);
     case FaultAction::kRelayStall:
@@ -90,6 +96,7 @@ void FaultInjector::heal_fault(size_t fault_index, const ResolvedTarget& target)
   switch (run_.scenario.faults[fault_index].action) {
     case FaultAction::kRelayStall:
       return set_stalled(target, false);
+    case FaultAction::kDrain:
     case FaultAction::kKill:
       kill_target(target);
       return start_target(target);

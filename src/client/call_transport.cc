@@ -187,10 +187,8 @@ void CallTransport::handle_relayed_media(TimePoint now, link::Session& session, 
     media->payload = storage.get_bytes();
   }
   for (TransportMember* member : members_) {
-    if (std::ranges::count(media->header.receivers, member->attachment.id,
-                           &wire::Receiver::member) > 0) {
+    if (member->attachment.is_receiver(media->header.receivers))
       member->handle_relayed_media(now, session, *media, storage);
-    }
   }
 }
 

@@ -82,8 +82,19 @@ std::string ClientCore::export_state() const {
   return implementation_->export_state();
 }
 
-void ClientCore::resume(TimePoint now, const std::string& state, uint32_t attempt) {
-  implementation_->resume(now, state, attempt);
+void ClientCore::resume(TimePoint now, const std::string& state, uint32_t attempt,
+                        bool is_handover) {
+  implementation_->resume(now, state, attempt, is_handover);
+}
+
+bool ClientCore::offer_handover(TimePoint now) {
+  MediaSession* session = implementation_->find_media_session();
+  return session != nullptr && session->offer_handover(now);
+}
+
+bool ClientCore::has_handed_over() const {
+  const MediaSession* session = implementation_->find_media_session();
+  return session != nullptr && session->has_handed_over();
 }
 
 void ClientCore::suspend(TimePoint now) {

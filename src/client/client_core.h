@@ -132,8 +132,15 @@ class ClientCore {
   // Returns the member's secrets, roster, filter and tracks. Empty unless the state is kJoined.
   std::string export_state() const;
   // Instead of join; the state is kJoined at once. `attempt` counts the uses of `state` from 1. The
-  // options have the token of `state`. Throws std::invalid_argument.
-  void resume(TimePoint now, const std::string& state, uint32_t attempt);
+  // options have the token of `state`. With `is_handover`, the previous core has offered one.
+  // Throws std::invalid_argument.
+  void resume(TimePoint now, const std::string& state, uint32_t attempt, bool is_handover = false);
+  // Prepares a resumption that loses no packet: this core then still sends, and delivers each track
+  // up to where the new one starts it, for kHandoverDuration. Returns false without a relay that
+  // supports it.
+  bool offer_handover(TimePoint now);
+  // Whether another core has resumed the member since offer_handover.
+  bool has_handed_over() const;
   // Ends this core's part in the membership, without a leave, and closes its media sessions. The
   // relays take a core that is destroyed with open ones for a dead uplink.
   void suspend(TimePoint now);

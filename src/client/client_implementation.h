@@ -23,7 +23,7 @@ class ClientCore::Implementation final : private SharedPort::Client {
 
   RequestId join(TimePoint now);
   std::string export_state() const;
-  void resume(TimePoint now, const std::string& bytes, uint32_t attempt);
+  void resume(TimePoint now, const std::string& bytes, uint32_t attempt, bool is_handover);
   void suspend(TimePoint now);
   RequestId leave(TimePoint now);
   RequestId read_membership(TimePoint now);

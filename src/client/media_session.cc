@@ -29,7 +29,7 @@ MediaSession::MediaSession(const Dependencies& dependencies,
       uplink_planner_(peers_, sender_, router_, rate_controller_),
       control_(peers_, attachments_, attachment, direct_sessions_, router_, dependencies.directory,
                dependencies.statistics),
-      receiver_(peers_, router_, dependencies.events, dependencies.packet_sink,
+      receiver_(peers_, router_, handover_, dependencies.events, dependencies.packet_sink,
                 dependencies.statistics),
       locator_publisher_(attachments_, attachment, peers_, dependencies.directory) {}
 
@@ -118,6 +118,15 @@ void MediaSession::apply_ticket(TimePoint now) {
   request_update(now);
 }
 
+bool MediaSession::offer_handover(TimePoint now) {
+  const link::Session* primary = attachments_.get_primary_session();
+  if (primary == nullptr || !primary->is_shared() || !attachments_.has_relay()) return false;
+  receiver_.close_cursors();
+  attachment.has_alias = true;
+  apply_ticket(now);
+  return true;
+}
+
 void MediaSession::publish_new_address(TimePoint now) {
   if (attachments_.has_relay()) return;
   locator_publisher_.request_address_update(now);
@@ -174,6 +183,7 @@ void MediaSession::stop_media() {
 
 uint64_t MediaSession::send_packet(TimePoint now, uint8_t track_id, ByteView payload,
                                    PacketFlags flags) {
+  if (handover_.is_active() && try_defer_packet(now, track_id, payload, flags)) return 0;
   if (!router_.has_only_local_peers()) {
     attachments_.handle_outgoing_packet(now);
     if (now >= attachments_.get_next_deadline() || attachment.pending_update) update_state(now);
@@ -183,6 +193,24 @@ uint64_t MediaSession::send_packet(TimePoint now, uint8_t track_id, ByteView pay
     update_state(now);
   }
   return sender_.send_packet(now, track_id, payload, flags);
+}
+
+bool MediaSession::try_defer_packet(TimePoint now, uint8_t track_id, ByteView payload,
+                                    PacketFlags flags) {
+  const TrackCatalog& catalog = dependencies_.settings.tracks;
+  const TrackCatalog::Entry& track = *catalog.find_track(track_id);
+  const auto send_later = [=, this, &catalog, generation = track.generation,
+                           copy = Payload(payload)](TimePoint time) {
+    const TrackCatalog::Entry* entry = catalog.find_track(track_id);
+    if (entry && entry->generation == generation && !entry->is_muted && can_publish())
+      send_packet(time, track_id, copy.get_bytes(), flags);
+  };
+  const bool is_video = track.config.kind == TrackKind::kVideo;
+  return handover_.try_defer(
+      now, attachment.id,
+      {.media_class = is_video ? wire::MediaClass::kVideo : wire::MediaClass::kAudio,
+       .track = TrackId{track_id}},
+      send_later);
 }
 
 ErrorCode MediaSession::request_keyframe(TimePoint now, MemberId sender, uint8_t track_id) {
@@ -215,11 +243,16 @@ void MediaSession::close_sessions(TimePoint now) {
 void MediaSession::handle_timeout(TimePoint now) {
   if (!member_) return;
   if (!local_messages_.empty()) handle_local_messages(now);
+  if (now >= handover_.get_next_deadline()) handover_.handle_timeout(now);
   if (now >= receiver_.get_next_deadline()) {
     const link::Session* primary = attachments_.get_primary_session();
     receiver_.handle_timeout(now, primary ? primary->get_pending_repair_time() : kNever);
   }
   if (sender_.handle_timeout(now)) request_update(now);
+  if (has_handed_over()) {
+    if (now >= std::min(update_time_, attachments_.get_next_deadline())) update_state(now);
+    return;
+  }
   if (now >= direct_sessions_.get_pinhole_deadline()) {
     // An update refreshes them too, and would be most of a dormant client's work.
     attachments_.is_dormant(now) ? direct_sessions_.refresh_pinholes(now) : request_update(now);
@@ -235,11 +268,15 @@ void MediaSession::handle_timeout(TimePoint now) {
 
 TimePoint MediaSession::get_next_deadline() const {
   if (!member_) return kNever;
-  if (has_unreported_update_ || !local_messages_.empty()) return TimePoint{};
-  return std::min({update_time_, attachments_.get_next_deadline(),
-                   direct_sessions_.get_pinhole_deadline(), direct_sessions_.get_next_deadline(),
-                   receiver_.get_next_deadline(), receiver_.get_report_deadline(),
-                   sender_.get_next_deadline(), control_.get_next_deadline()});
+  if (!local_messages_.empty()) return TimePoint{};
+  const TimePoint media_deadline =
+      std::min({update_time_, attachments_.get_next_deadline(), receiver_.get_next_deadline(),
+                sender_.get_next_deadline(), handover_.get_next_deadline()});
+  if (has_handed_over()) return media_deadline;
+  if (has_unreported_update_) return TimePoint{};
+  return std::min({media_deadline, direct_sessions_.get_pinhole_deadline(),
+                   direct_sessions_.get_next_deadline(), receiver_.get_report_deadline(),
+                   control_.get_next_deadline()});
 }
 
 void MediaSession::fill_statistics(ClientStatistics& statistics) const {
@@ -317,6 +354,7 @@ void MediaSession::handle_closed(TimePoint now, link::Session& session) {
 void MediaSession::handle_relay_established(TimePoint now, bool is_primary,
                                             bool may_have_new_address) {
   request_update(now);
+  handover_.send_waiting_messages(now);
   if (may_have_new_address) locator_publisher_.invalidate_address();
   if (!is_primary) return;
   for (Peer& peer : peers_.list_peers()) peer.channel.restart_retransmission(now);
@@ -330,6 +368,11 @@ void MediaSession::handle_reported_address(TimePoint now, const SocketAddress& a
 void MediaSession::handle_relayed_media(TimePoint now, const link::Session& session,
                                         const wire::MediaRecord& record, const Payload& storage) {
   if (receiver_.advance_cursor(now, record, storage)) return;
+  if (record.header.sender == attachment.id && record.header.track == kHandoverTrack) {
+    if (const std::optional<wire::MediaRecord> passed = handover_.handle_record(now, record))
+      receiver_.handle_media(now, passed->header.sender, *passed, storage);
+    return;
+  }
   Peer* peer = peers_.find_peer(record.header.sender);
   const bool is_media = record.header.media_class != wire::MediaClass::kControl;
   // Only control messages are also sent to the third relay, which may be across a split.
@@ -410,6 +453,13 @@ void MediaSession::update_state(TimePoint now) {
   const ClientSettings& settings = dependencies_.settings;
   const ReplayRequest replay =
       transport_->update_attachments(now, *this, peers_, has_track(/*includes_muted=*/true));
+  // The peers answer only the new host, and their silence must not change this one's paths.
+  if (has_handed_over()) {
+    direct_sessions_.close_all_sessions(now);
+    router_.update_routes(now);
+    update_time_ = kNever;
+    return;
+  }
   dependencies_.is_directory_changed |=
       locator_publisher_.update_locators(now, *member_, !has_track(/*includes_muted=*/true));
   const bool has_unmuted_track = has_track(/*includes_muted=*/false);

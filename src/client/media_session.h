@@ -84,6 +84,13 @@ class MediaSession final : private TransportMember, private link::EndpointHandle
     attachments_.attach_previous_relay(now, relay);
   }
   bool is_superseded() const { return attachment.is_superseded; }
+  // See ClientCore::offer_handover and ClientCore::has_handed_over.
+  bool offer_handover(TimePoint now);
+  bool has_handed_over() const { return attachment.has_alias && attachment.is_superseded; }
+  // The previous host has offered one, and is attached to `relays`.
+  void accept_handover(TimePoint now, std::array<RelayId, 2> relays) {
+    handover_.start(now, relays);
+  }
   PeerDataExchange& get_peer_data() { return control_.get_peer_data(); }
   DataExchange& get_data_exchange() { return control_.get_data_exchange(); }
   Demand get_downlink_demand() const { return downlink_demand_; }
@@ -94,7 +101,8 @@ class MediaSession final : private TransportMember, private link::EndpointHandle
   bool announce_leave(TimePoint now);
   // Nothing may be sent or reported afterwards, other than the end of the call.
   void stop_media();
-  // `track_id` is published and not muted.
+  // `track_id` is published and not muted. Returns the sequence number, or 0 for a packet that
+  // waits for a handover.
   uint64_t send_packet(TimePoint now, uint8_t track_id, ByteView payload, PacketFlags flags);
   ErrorCode request_keyframe(TimePoint now, MemberId sender, uint8_t track_id);
   void discard_queued_packets(TimePoint now);
@@ -182,6 +190,8 @@ class MediaSession final : private TransportMember, private link::EndpointHandle
   void handle_media_record(TimePoint now, MemberId sender, const wire::MediaRecord& record,
                            const Payload& storage = {});
   void handle_local_messages(TimePoint now);
+  // Returns whether the packet waits for the handover's barrier.
+  bool try_defer_packet(TimePoint now, uint8_t track_id, ByteView payload, PacketFlags flags);
   void remove_peer(TimePoint now, Peer& peer);
   void update_state(TimePoint now);
   void follow_relay_changes(TimePoint now, Peer& peer);
@@ -204,6 +214,7 @@ class MediaSession final : private TransportMember, private link::EndpointHandle
   RateController& rate_controller_ = transport_->get_rate_controller();
   DirectSessions direct_sessions_;
   Router router_;
+  Handover handover_{router_, attachment, attachments_};
   MediaSender sender_;
   UplinkPlanner uplink_planner_;
   ControlPlane control_;

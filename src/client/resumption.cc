@@ -125,7 +125,8 @@ std::string ClientCore::Implementation::export_state() const {
   return state.SerializeAsString();
 }
 
-void ClientCore::Implementation::resume(TimePoint now, const std::string& bytes, uint32_t attempt) {
+void ClientCore::Implementation::resume(TimePoint now, const std::string& bytes, uint32_t attempt,
+                                        bool is_handover) {
   const proto::ResumptionState state = parse_state(bytes);
   const uint64_t epoch = uint64_t{state.epoch()} + attempt;
   if (attempt == 0 || epoch >= UINT16_MAX) {
@@ -147,6 +148,10 @@ void ClientCore::Implementation::resume(TimePoint now, const std::string& bytes,
   for (const auto* relays : {&state.relays(), &state.previous_relays()}) {
     for (const uint32_t relay : *relays)
       current_->media_session->attach_previous_relay(now, static_cast<RelayId>(relay));
+  }
+  if (is_handover && state.relays_size() >= 2) {
+    current_->media_session->accept_handover(
+        now, {static_cast<RelayId>(state.relays(0)), static_cast<RelayId>(state.relays(1))});
   }
   for (const proto::KnownPeer& peer : state.peers()) {
     current_->media_session->restore_peer(now, MemberId{peer.member_id()}, peer.state());

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "client/common/handover_duration.h"
 #include "gateway/placement.h"
 
 namespace listcast::gateway {
@@ -225,6 +226,7 @@ void BrowserSession::send_error(const SignalingError& error, std::string_view re
 
 void BrowserSession::send_drain_notice(TimePoint now) {
   has_drain_notice_ = true;
+  if (has_handed_over()) return;
   run_guarded(now, [&] {
     send_error({"draining", "the gateway is about to stop"}, "", !is_member());
   });
@@ -337,7 +339,8 @@ void BrowserSession::check_timeouts() {
   } else if (media_.get_peer_connection().is_connected() && silence >= kConsentTimeout) {
     send_error({"timeout", fmt::format("no ICE check within {} s", to_seconds(kConsentTimeout))},
                "", true);
-  } else if (silence >= kResumptionTimeout && client_ && client_->core.is_superseded()) {
+  } else if (client_ && client_->core.is_superseded() &&
+             silence >= (has_handed_over() ? client::kHandoverDuration : kResumptionTimeout)) {
     // Otherwise the two clients would take the relay attachments from each other.
     close_session();
   }

@@ -35,7 +35,7 @@ class BrowserSession final : MediaConnection::Handler,
   void add_to_admission_state(TimePoint now, Admission::State& state) const;
 
   bool is_member() const {
-    return client_ && client_->core.get_state() == MembershipState::kJoined;
+    return client_ && client_->core.get_state() == MembershipState::kJoined && !has_handed_over();
   }
   // Requires is_member.
   BrowserSample take_sample(TimePoint now);
@@ -68,6 +68,7 @@ class BrowserSession final : MediaConnection::Handler,
   void handle_request(const ProbeRequest& request);
   void handle_request(const StandbyRequest& request);
   void handle_request(const ResumeRequest& request);
+  void handle_request(const HandoverRequest& request);
   void handle_request(const OfferMessage& message);
   void handle_request(const AnswerAppliedRequest& request);
   void handle_request(const StateRequest& request);
@@ -121,6 +122,7 @@ class BrowserSession final : MediaConnection::Handler,
 
   // A leave can end the state kJoining, and proves nothing.
   bool is_authorized() const { return state_ == State::kStandby || state_ == State::kActive; }
+  bool has_handed_over() const { return client_ && client_->core.has_handed_over(); }
   void set_state(State state);
   GatewaysEvent describe_gateways() const;
   std::optional<TurnAccess> issue_turn_access() const;

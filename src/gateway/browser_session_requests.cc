@@ -230,7 +230,7 @@ void BrowserSession::resume_membership(const ResumeRequest& request, bool is_lea
                      is_leave ? std::nullopt : std::optional(RequestClass::kResumption));
     record_expiry_ = expiry;
     create_client(client::read_resumption_token(state));
-    client_->core.resume(now_, state, request.attempt);
+    client_->core.resume(now_, state, request.attempt, request.is_handover);
   } catch (const std::invalid_argument& error) {
     throw SignalingError("invalid_record", error.what());
   }
@@ -241,6 +241,14 @@ void BrowserSession::resume_membership(const ResumeRequest& request, bool is_lea
   reservation_.start(now_);
   if (media_.get_peer_connection().is_connected()) reservation_.note_connection(now_);
   uplink_.get_local_tracks().update_tracks(now_, client_->core);
+}
+
+void BrowserSession::handle_request(const HandoverRequest& /*request*/) {
+  require_state({State::kActive});
+  if (!has_record_ || !client_->core.offer_handover(now_))
+    throw SignalingError("handover_unavailable", "the gateway has no relay that supports it");
+  send_record(client_->core.export_state());
+  send_event(HandoverReadyEvent{});
 }
 
 void BrowserSession::handle_request(const OfferMessage& message) {

@@ -124,7 +124,8 @@ JoinRequest read_join(const json& message) {
 }
 
 ResumeRequest read_resumption(const json& message) {
-  return {read_text(message, "record"), read_integer<uint16_t>(message, "attempt", 1)};
+  return {read_text(message, "record"), read_integer<uint16_t>(message, "attempt", 1),
+          read_flag(message, "handover", false)};
 }
 
 OfferRequest read_offer(const json& message) {
@@ -205,6 +206,7 @@ Request read_request(json message, const std::string& type) {
   if (type == "standby")
     return StandbyRequest{read_text(message, "record"), read_flag(message, "urgent", false)};
   if (type == "resume") return read_resumption(message);
+  if (type == "hand_over") return HandoverRequest{};
   if (type == "offer") {
     return OfferMessage{
         [fields = std::make_shared<json>(std::move(message))] { return read_offer(*fields); }};

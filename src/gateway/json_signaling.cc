@@ -117,6 +117,10 @@ json describe(const StandbyReadyEvent& event) {
   return {{"type", "standby_ready"}, {"gateway", event.gateway}, {"machine", event.machine}};
 }
 
+json describe(const HandoverReadyEvent& /*event*/) {
+  return {{"type", "handover_ready"}};
+}
+
 json describe(const LeftEvent& /*event*/) {
   return {{"type", "left"}};
 }

@@ -58,6 +58,9 @@ struct StandbyReadyEvent {
   uint32_t machine = 0;
 };
 
+// Answers a HandoverRequest.
+struct HandoverReadyEvent {};
+
 // The leave is saved.
 struct LeftEvent {};
 
@@ -272,10 +275,10 @@ struct TransportDataEvent {
 
 using Event =
     std::variant<GatewaysEvent, JoinedEvent, RedirectEvent, ConfirmJoinEvent, ProbeResultEvent,
-                 StandbyReadyEvent, LeftEvent, AnswerEvent, ResumptionEvent, HeartbeatEvent,
-                 ErrorEvent, StateAppliedEvent, GrantsEvent, ParticipantsEvent, SpeakersEvent,
-                 LayerDemandEvent, RotationEvent, ReceiptsEvent, MessagesEvent, QualityEvent,
-                 TokenResultEvent, ReachableEvent, PartitionedEvent, DataEvent, DataResultEvent,
-                 RequestResultEvent, ConnectedEvent, TransportDataEvent>;
+                 StandbyReadyEvent, HandoverReadyEvent, LeftEvent, AnswerEvent, ResumptionEvent,
+                 HeartbeatEvent, ErrorEvent, StateAppliedEvent, GrantsEvent, ParticipantsEvent,
+                 SpeakersEvent, LayerDemandEvent, RotationEvent, ReceiptsEvent, MessagesEvent,
+                 QualityEvent, TokenResultEvent, ReachableEvent, PartitionedEvent, DataEvent,
+                 DataResultEvent, RequestResultEvent, ConnectedEvent, TransportDataEvent>;
 
 }  // namespace listcast::gateway

@@ -49,7 +49,12 @@ struct StandbyRequest {
 struct ResumeRequest {
   std::string record;
   uint16_t attempt = 1;
+  // Whether the previous gateway has sent a HandoverReadyEvent, and its connection stays open.
+  bool is_handover = false;
 };
+
+// The browser is about to resume elsewhere, and keeps this connection open meanwhile.
+struct HandoverRequest {};
 
 struct Publication {
   std::string label;
@@ -139,14 +144,14 @@ struct LeaveRequest {
 using Request =
     std::variant<JoinRequest, JoinConfirmationRequest, CancelJoinRequest, ProbeRequest,
                  StandbyRequest, ResumeRequest, OfferMessage, AnswerAppliedRequest, StateRequest,
-                 HeartbeatRequest, DataRequest, ProfileRequest, LeaveRequest>;
+                 HeartbeatRequest, DataRequest, ProfileRequest, LeaveRequest, HandoverRequest>;
 
 // Returns the name by which an ErrorEvent refers to `request`.
 inline std::string_view get_request_type(const Request& request) {
   constexpr std::array<std::string_view, std::variant_size_v<Request>> kTypes{
       "join",  "join_confirmation", "cancel_join", "probe",     "standby", "resume",
       "offer", "answer_applied",    "state",       "heartbeat", "data",    "update_profile",
-      "leave"};
+      "leave", "hand_over"};
   return kTypes[request.index()];
 }
 

@@ -76,10 +76,11 @@ bool Attachments::handle_uplink_media(TimePoint now, Attachment& attachment, uin
   if (!media) return false;
   wire::MediaHeader& header = media->header;
   header.call = attachment.hop.call;
-  if (!attachment.sharing) header.sender = attachment.hop.member;
   if (attachment.sharing) header.held_time = get_gateway_held_time(attachment.members.size());
+  header.sender = attachment.sharing ? wire::resolve_alias(header.sender) : attachment.hop.member;
   // The record can overtake the list that adds its sender, or follow the one that removes it.
   Member* sender = attachment.find_member(header.sender);
+  if (sender == nullptr) sender = attachment.find_member(wire::get_alias(header.sender));
   if (sender == nullptr) {
     telemetry_.count_dropped(telemetry::DropReason::kNoAttachment);
     return true;

@@ -93,7 +93,7 @@ std::optional<WallTime> Attachments::verify_ticket(CallId call, MemberId member,
                                                    const wire::TicketRenewal& proof) const {
   const auto ticket = auth::open_ticket(ticket_keys_, proof.credential);
   if (!ticket || sodium_memcmp(ticket->secret.data(), proof.secret.data(), sizeof(Key)) != 0 ||
-      ticket->claims.call != call || ticket->claims.member != member) {
+      ticket->claims.call != call || ticket->claims.member != wire::resolve_alias(member)) {
     return std::nullopt;
   }
   return ticket->claims.expiry;

@@ -197,6 +197,16 @@ struct ListedMember {
   TicketRenewal ticket;
 };
 
+// A shared session may also list a member's alias, with the member's ticket. It then gets what is
+// sent to the alias, and may send as the member while a later epoch holds that.
+inline constexpr uint32_t kAliasBit = 1U << 31;
+constexpr MemberId get_alias(MemberId member) {
+  return MemberId{to_integer(member) | kAliasBit};
+}
+constexpr MemberId resolve_alias(MemberId member) {
+  return MemberId{to_integer(member) & ~kAliasBit};
+}
+
 // All members of a shared session, at most kMaxSharedMemberCount, and none twice. Each record
 // replaces the previous one, and a new handshake starts with an empty list.
 using MemberList = std::vector<ListedMember>;

@@ -82,6 +82,14 @@ endforeach()
 add_test(NAME sim.gateways.seed_101927
   COMMAND listcast-sim --gateways --seed 101927 --expect-failure P5)
 add_test(NAME sim.gateways.batch COMMAND listcast-sim --gateways --count 200)
+foreach(profile drains faulty_drains)
+  add_test(NAME sim.gateways.${profile} COMMAND listcast-sim --gateways --profile ${profile} --count 30)
+endforeach()
+# A standby drains just before `resume`; a large call moves; the new gateway prefers a dead relay.
+foreach(seed 72 124 294)
+  add_test(NAME sim.gateways.drains_seed_${seed}
+    COMMAND listcast-sim --gateways --profile drains --seed ${seed})
+endforeach()
 add_test(NAME sim.gateways.replay COMMAND listcast-sim --gateways --seed 2 --count 8 --check-replay)
 
 # Each planted bug must make some seed fail with the promise that it breaks.

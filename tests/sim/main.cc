@@ -46,8 +46,9 @@ SimulationResult run_seed(const Options& options, uint64_t seed) {
   SimulationOptions simulation = options.first;
   simulation.seed = seed;
   const auto run_once = [&] {
-    return options.has_gateways ? simulate_gateway_seed(seed, options.output_directory)
-                                : run_simulation(simulation);
+    return options.has_gateways
+               ? simulate_gateway_seed(seed, options.profile, options.output_directory)
+               : run_simulation(simulation);
   };
   SimulationResult result = run_once();
   if (options.checks_replay && run_once().traffic_hash != result.traffic_hash) {
@@ -58,7 +59,8 @@ SimulationResult run_seed(const Options& options, uint64_t seed) {
 
 Profile draw_profile(const Options& options, uint64_t seed) {
   World world(seed, /*is_traced=*/false);
-  return options.has_gateways ? draw_gateway_scenario(seed).profile : draw_plan(world).profile;
+  return options.has_gateways ? draw_gateway_scenario(seed, options.profile).profile
+                              : draw_plan(world).profile;
 }
 
 struct CheckCounts {
@@ -168,7 +170,8 @@ int main(int argc, char** argv) {
   for (const std::string_view name : listcast::sim::kProfileNames) {
     profiles.emplace(name, static_cast<Profile>(profiles.size()));
   }
-  app.add_option("--profile", options.profile, "Skip the seeds of other profiles")
+  app.add_option("--profile", options.profile,
+                 "Skip the seeds of other profiles, or give every seed drains")
       ->transform(CLI::CheckedTransformer(profiles));
   const std::map<std::string, DiskDefect> defects = {
       {"early_completion", DiskDefect::kEarlyCompletion},

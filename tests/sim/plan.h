@@ -21,10 +21,13 @@ enum class Profile : uint8_t {
   kDisturbance,      // One stall or shared bottleneck, and nothing else: Q5.
   kGatewayFaults,    // With gateways only: one gateway fault at a time: P5.
   kLinkLoss,         // With gateways only: one lossy home link or gateway link: P6.
+  // No seed draws the rest. With gateways, --profile gives one of them to every seed.
+  kDrains,        // Gateways and relays drain, and no packet may be lost.
+  kFaultyDrains,  // The same among mixed faults.
 };
 inline constexpr std::string_view kProfileNames[] = {
-    "mixed_faults", "relay_faults", "site_faults",    "directory_faults", "relay_pairs",
-    "fallback",     "disturbance",  "gateway_faults", "link_loss"};
+    "mixed_faults", "relay_faults",   "site_faults", "directory_faults", "relay_pairs",  "fallback",
+    "disturbance",  "gateway_faults", "link_loss",   "drains",           "faulty_drains"};
 
 std::string_view get_name(Profile profile);
 

@@ -107,10 +107,22 @@ export class GatewayConnection {
     return this.socket?.readyState === WebSocket.OPEN;
   }
 
-  /** Sends `request`, a join or a resumption, and from then on the state and the media. */
-  activate(request: BrowserMessage): void {
+  /** Whether no offer is pending. */
+  isNegotiated(): boolean {
+    return this.negotiation === "stable";
+  }
+
+  /** Gives the senders their tracks, or takes those away. */
+  setSending(isSending: boolean): void {
+    this.media.isSending = isSending;
+    if (this.negotiation !== "closed") this.catchFailure(this.media.updateSenders());
+  }
+
+  /** Sends `request`, a join or a resumption, and from then on the state. */
+  activate(request: BrowserMessage, isSending = true): void {
     if (!this.sendMessage(request)) this.firstMessage = request;
-    this.isActive = this.media.isSending = true;
+    this.isActive = true;
+    this.media.isSending = isSending;
     this.liveness.messageTimeMs = this.host.getTimeMs();
     this.synchronize();
   }

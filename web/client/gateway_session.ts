@@ -2,6 +2,7 @@ import { Failback } from "./failback.js";
 import { GatewayConnection } from "./gateway_connection.js";
 import type { GatewayConnectionHost } from "./gateway_connection.js";
 import { GatewayList } from "./gateway_list.js";
+import { Handover } from "./handover.js";
 import { HealthComparison } from "./health_comparison.js";
 import { Isolation } from "./isolation.js";
 import { JoinAttempts } from "./join_attempts.js";
@@ -83,6 +84,7 @@ export class GatewaySession {
   private partitionSearch?: PartitionSearch;
   private readonly healthComparison = new HealthComparison();
   private readonly failback = new Failback();
+  private readonly handover = new Handover();
   // Opened because the active connection was suspect, at whichever gateway answered first.
   private provisionalStandby?: GatewayConnection;
   private activeName = "";
@@ -150,9 +152,10 @@ export class GatewaySession {
 
   /** Brings the gateways up to date with the room, after the current task's further changes. */
   synchronize(): void {
-    queueMicrotask(() =>
-      [this.active, this.standby].forEach((connection) => connection?.synchronize()),
-    );
+    queueMicrotask(() => {
+      [this.active, this.standby].forEach((connection) => connection?.synchronize());
+      this.handover.predecessor?.media.stopUnusedReceivers();
+    });
   }
 
   sendBeacons(): void {
@@ -194,6 +197,7 @@ export class GatewaySession {
     this.ticker.stop();
     this.active?.close();
     this.closeStandby();
+    this.handover.closePredecessor();
     this.active = undefined;
   }
 
@@ -216,7 +220,7 @@ export class GatewaySession {
   private createJoinRequest(): BrowserMessage {
     const { record, token } = this;
     return record
-      ? { type: "resume", record, attempt: ++this.attemptCount }
+      ? { type: "resume", record, attempt: ++this.attemptCount, handover: !!this.handover.predecessor }
       : { type: "join", token, accepts_redirect: this.joinAttempts.acceptsRedirect };
   }
 
@@ -245,6 +249,7 @@ export class GatewaySession {
     const { nowMs } = this.ticker;
     active?.handleTick();
     standby?.handleTick();
+    this.handover.handleTick(nowMs);
     if (standby?.hasSentRequest) {
       const { mediaTimeMs, messageTimeMs } = standby.liveness;
       if (nowMs - Math.max(mediaTimeMs, messageTimeMs) >= CONNECTION_TIMEOUT_MS) {
@@ -285,7 +290,9 @@ export class GatewaySession {
       (this.isDraining || targetUrl || this.isolation.isMoveDue(nowMs)) &&
       standby?.liveness.hasMedia(nowMs)
     ) {
-      active.reportFailure("draining", "it has asked the browser to move");
+      const isCutOff = this.isolation.isOngoing(nowMs) || this.partitionSearch !== undefined;
+      if (isCutOff || standby.url === active.url || !this.handover.requestHandover(nowMs, active, standby))
+        active.reportFailure("draining", "it has asked the browser to move");
     } else if (standby && !targetUrl && this.policy.suspicionTimeMs === undefined) {
       if (standby.url === active.url || standby === this.provisionalStandby) this.closeStandby();
     }
@@ -429,6 +436,11 @@ export class GatewaySession {
       this.earlyMessages.push(message);
     } else if (message.type === "error" && message.code === "draining") {
       this.isDraining = true;
+    } else if (message.type === "handover_ready") {
+      if (this.handover.takeRequest() && this.standby?.liveness.hasMedia(this.ticker.nowMs))
+        this.handleFailure(connection, new ListcastError("draining", "the browser has moved"), true);
+    } else if (message.type === "error" && message.request === "hand_over") {
+      this.handover.handleRefusal();
     } else if (message.type === "error" && message.code === "isolated") {
       this.handleIsolation(connection, new ListcastError(message.code, message.message));
     } else if (message.type === "partitioned") {
@@ -444,6 +456,10 @@ export class GatewaySession {
         const { gateway, gateways } = message;
         this.activeName = gateway;
         connection.url = this.gateways.adoptGateways(connection.url, gateway, gateways);
+      }
+      if (message.type === "joined" && this.handover.predecessor) {
+        connection.setSending(true);
+        this.handover.predecessor.setSending(false);
       }
       this.host.handleMessage(connection, message);
       if (message.type === "joined") this.reportHealth();
@@ -497,7 +513,10 @@ export class GatewaySession {
     }
   }
 
-  private handleFailure(connection: GatewayConnection, error: ListcastError): void {
+  /** With `isHandover`, `connection` is the active one, and is still open. */
+  private handleFailure(connection: GatewayConnection, error: ListcastError, isHandover = false): void {
+    const { handover } = this;
+    if (connection === handover.predecessor) return handover.closePredecessor();
     if (GATEWAY_CODES.includes(error.code)) this.gateways.demoteGateway(connection.url);
     else this.gateways.addFailure(connection.url);
     this.needsTurn ||= error.code === "media_unreachable" && !connection.liveness.isEstablished;
@@ -511,6 +530,15 @@ export class GatewaySession {
     this.announcement = undefined;
     if (this.record) this.standbyTimeMs = this.ticker.nowMs + STANDBY_JITTER_MS * Math.random();
     if (connection === this.active) {
+      if (handover.predecessor && !connection.isJoined && error.code === "draining") {
+        // The standby had ended before `resume` arrived, so the predecessor still is the member.
+        [this.active, handover.predecessor] = [handover.predecessor, undefined];
+        this.isDraining = true;
+        return;
+      }
+      handover.takeRequest();
+      handover.closePredecessor();
+      if (isHandover) handover.setPredecessor(this.ticker.nowMs, connection);
       // The standby's failures must not delay the replacement of a connection that has worked.
       if (connection.isJoined && connection.liveness.isEstablished) {
         this.failureCount = 0;
@@ -561,7 +589,7 @@ export class GatewaySession {
     if (standby) {
       this.active = standby;
       this.standby = undefined;
-      standby.activate(this.createJoinRequest());
+      standby.activate(this.createJoinRequest(), !this.handover.predecessor);
     } else {
       if (hasTriedAll && this.failureCount > 1) this.scheduleRetry();
       else this.retryTimeMs = 0;

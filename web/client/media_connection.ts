@@ -327,8 +327,8 @@ export class MediaConnection {
     sender: RTCRtpSender,
   ): Promise<void> {
     try {
-      if (this.isSending && sender.track !== publication.track)
-        await sender.replaceTrack(publication.track);
+      const track = this.isSending ? publication.track : null;
+      if ((sender.track ?? null) !== track) await sender.replaceTrack(track);
       const encodings = this.listEncodings(publication);
       if (this.appliedEncodings.get(sender) === JSON.stringify(encodings)) return;
       this.appliedEncodings.set(sender, JSON.stringify(encodings));

@@ -131,7 +131,7 @@ export type GatewayMessage =
     }
   | { type: "gateways"; gateway: string; gateways: Gateway[] }
   | { type: "redirect"; gateway: string; gateways: Gateway[] }
-  | { type: "left" | "reachable" | "confirm_join" }
+  | { type: "left" | "reachable" | "confirm_join" | "handover_ready" }
   | { type: "standby_ready"; gateway?: string; machine?: number }
   | { type: "partitioned"; roster_version?: number; member_count?: number }
   | { type: "probe_result"; reaches_cluster: boolean; has_room?: boolean; roster_version?: number }
@@ -171,7 +171,7 @@ export type BrowserMessage =
   | ({ type: "update_profile" } & Partial<Profile>)
   | { type: "standby"; record: string; urgent?: boolean }
   | { type: "probe"; record: string; reads_roster?: boolean }
-  | { type: "resume" | "leave"; record?: string; attempt: number }
+  | { type: "resume" | "leave"; record?: string; attempt: number; handover?: boolean }
   | {
       type: "offer";
       sdp: string;
@@ -186,7 +186,7 @@ export type BrowserMessage =
     }
   | ({ type: "state"; version: number; messages: OutgoingMessage[] } & DesiredState)
   | { type: "data"; messages: OutgoingData[]; confirmations: { member_id: number; id: number }[] }
-  | { type: "answer_applied" | "heartbeat" | "join_confirmation" };
+  | { type: "answer_applied" | "heartbeat" | "join_confirmation" | "hand_over" };
 
 export const EMPTY_PROFILE: Profile = Object.freeze({
   attributes: Object.freeze({}),

@@ -6,6 +6,7 @@ import type {
   TrackDescription,
   TrackKind,
 } from "./protocol.js";
+import { ReceiverOverlap } from "./receiver_overlap.js";
 import { RotatedVideo } from "./rotated_video.js";
 import { VideoDemandObserver } from "./video_demand.js";
 import type { VideoDemand } from "./video_demand.js";
@@ -22,6 +23,7 @@ export class RemoteTrack {
   readonly source: string;
   isMuted: boolean;
   private receiver?: RTCRtpReceiver;
+  private overlap?: ReceiverOverlap;
   private rotatedVideo?: RotatedVideo;
   private readonly codec: string;
   private readonly elements = new Set<HTMLMediaElement>();
@@ -78,6 +80,7 @@ export class RemoteTrack {
   detach(): HTMLMediaElement[] {
     const elements = [...this.elements];
     this.elements.clear();
+    this.endOverlap();
     for (const element of elements) element.srcObject = null;
     this.demandObserver?.close();
     this.demandObserver = undefined;
@@ -118,6 +121,7 @@ export class RemoteTrack {
    */
   setRotation(degrees: number): void {
     if (!this.rotatedVideo && this.mediaStreamTrack) {
+      this.endOverlap();
       this.rotatedVideo = new RotatedVideo(this.mediaStreamTrack);
       for (const element of this.elements) this.attach(element);
     }
@@ -127,11 +131,32 @@ export class RemoteTrack {
   /** @internal */
   setReceiver(receiver?: RTCRtpReceiver): void {
     if (receiver === this.receiver) return;
+    this.endOverlap();
+    if (this.receiver && receiver && !this.rotatedVideo) {
+      this.overlap = ReceiverOverlap.start(this.receiver, receiver, [...this.elements], () => this.endOverlap());
+    }
     this.receiver = receiver;
     this.rotatedVideo?.close();
     this.rotatedVideo = undefined;
     if (receiver) receiver.track.enabled = true;
-    for (const element of this.elements) this.attach(element);
+    if (!this.overlap) for (const element of this.elements) this.attach(element);
+  }
+
+  /** An element whose stream changes its track keeps playing, and keeps its picture. */
+  private endOverlap(): void {
+    const { overlap, mediaStreamTrack } = this;
+    this.overlap = undefined;
+    if (!overlap || !mediaStreamTrack) return;
+    for (const element of this.elements) {
+      const stream = element.srcObject;
+      if (stream instanceof MediaStream && overlap.oldTrack.readyState === "live") {
+        stream.addTrack(mediaStreamTrack);
+        stream.removeTrack(overlap.oldTrack);
+      } else {
+        this.attach(element);
+      }
+    }
+    overlap.close();
   }
 }
 

@@ -132,3 +132,35 @@ test("an isolation that ends within one tick is followed by reconnected", async 
   await service.clock.runFor(1000);
   deepEqual(service.events.slice(-2), ["error: isolated", "reconnected"]);
 });
+
+for (const [answer, isHandover, delayMs] of [
+  ["ready", true, 300],
+  ["unknown", false, 400],
+  ["silent", false, 1400],
+] as const) {
+  test(`a room leaves a draining gateway whose answer to hand_over is ${answer}`, async () => {
+    const service = new FakeService(2);
+    await service.connectRoom();
+    service.getGateway("a0").handover = answer;
+    const oldTrack = service.room.remoteParticipants.get("bob")?.tracks.get(0)?.mediaStreamTrack;
+    service.getGateway("a0").sendError("draining", false);
+    await service.clock.runFor(delayMs);
+    deepEqual([service.room.gateway, service.listMessages("resume").length], ["a1", 1]);
+    deepEqual(service.listMessages("resume")[0]?.handover, isHandover);
+    deepEqual(oldTrack?.readyState, isHandover ? "live" : "ended");
+    await service.clock.runFor(2700);
+    deepEqual([oldTrack?.readyState, service.room.state], ["ended", "connected"]);
+  });
+}
+
+test("a handover to a standby that has just ended continues at the previous gateway", async () => {
+  const service = new FakeService(3);
+  await service.connectRoom();
+  const standby = service.getGateway("a1");
+  standby.handleMessage = (socket) =>
+    socket.deliverMessage({ type: "error", code: "draining", message: "", fatal: true });
+  service.getGateway("a0").sendError("draining", false);
+  await service.clock.runFor(2000);
+  deepEqual([service.room.gateway, service.listMessages("hand_over").length], ["a2", 2]);
+  deepEqual(service.listMessages("resume").map(({ handover }) => handover), [true]);
+});

@@ -71,14 +71,14 @@ export class FakePeerConnection {
   onconnectionstatechange?: () => void;
   readonly localDescription = { sdp: FakePeerConnection.sdp };
   private byteCount = 0;
-  private transceiverCount = 0;
+  private readonly tracks: MediaStreamTrack[] = [];
 
   private peer?: SocketPeer;
 
   addTransceiver(source: string | MediaStreamTrack): object {
     const track = createTrack(typeof source === "string" ? source : source.kind);
     return {
-      mid: String(this.transceiverCount++),
+      mid: String(this.tracks.push(track) - 1),
       sender: { replaceTrack: () => Promise.resolve() },
       receiver: { track },
       setCodecPreferences: () => undefined,
@@ -109,6 +109,7 @@ export class FakePeerConnection {
 
   close(): void {
     this.connectionState = "closed";
+    this.tracks.forEach((track) => track.stop());
   }
 }
 

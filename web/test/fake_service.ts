@@ -34,6 +34,8 @@ export class FakeGateway implements SocketPeer {
   refusedSocketCount = 0;
   issuesRecords = true;
   health: GatewayHealth = "good";
+  /** Its answer to `hand_over`. Release 0.5.0 does not know the type. */
+  handover: "ready" | "unknown" | "silent" = "ready";
   machine?: number;
   url: string;
   readonly receivedMessages: BrowserMessage[] = [];
@@ -83,6 +85,10 @@ export class FakeGateway implements SocketPeer {
       socket.deliverMessage({ type: "answer", sdp: this.name });
     } else if (message.type === "state") {
       socket.deliverMessage({ type: "state_applied", version: message.version });
+    } else if (message.type === "hand_over") {
+      const refusal = { code: "invalid_message", message: "", fatal: false, request: "hand_over" };
+      if (this.handover === "ready") socket.deliverMessage({ type: "handover_ready" });
+      if (this.handover === "unknown") socket.deliverMessage({ type: "error", ...refusal });
     } else if (message.type === "probe") {
       socket.deliverMessage({
         type: "probe_result",

@@ -1,6 +1,7 @@
 // One member's part of the relay attachments of its transport.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <vector>
 
@@ -46,6 +47,12 @@ struct AttachedMember {
     return transport_session;
   }
 
+  bool is_receiver(const wire::ReceiverList& receivers) const {
+    return std::ranges::any_of(receivers, [&](const wire::Receiver& receiver) {
+      return receiver.member == id || (has_alias && receiver.member == wire::get_alias(id));
+    });
+  }
+
   // On a shared session, the record starts with the member's id.
   void send_loss_report(TimePoint now, link::Session& transport_session, ByteView report,
                         TimePoint deadline) const {
@@ -69,6 +76,8 @@ struct AttachedMember {
   bool has_tracks = false;
   // Whether a relay holds, or a peer has acknowledged, a later epoch of it.
   bool is_superseded = false;
+  // Whether it is also attached as wire::get_alias(id), for a Handover.
+  bool has_alias = false;
   // Present from a change of the attachments until the member's next update.
   std::optional<ReplayRequest> pending_update;
 };

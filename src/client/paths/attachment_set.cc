@@ -121,7 +121,10 @@ void AttachmentSet::handle_established(TimePoint now, link::Session& session) {
   if (get_path(session).get_relay() == announced_relay_) announced_relay_ = kNoRelay;
   registry_.handle_established(now, get_path(session));
   // The home site is normally nearer than one that has answered, but keeps max_round_trip.
-  const Duration sibling_timeout = kTiming.convergence_time / 3;
+  // A resumed member's media is waiting, and its relay may have failed together with its last host.
+  const Duration sibling_timeout = registry_.get_members().front()->epoch > 0
+                                       ? kTiming.answer_margin
+                                       : kTiming.convergence_time / 3;
   const Duration home_timeout =
       sibling_timeout +
       std::max(kTiming.max_round_trip - session.get_statistics().smoothed_rtt, 0ns);

@@ -160,12 +160,17 @@ void MemberRegistry::replace_member_list(TimePoint now, link::Session& session) 
 
 void MemberRegistry::send_member_list(TimePoint now, link::Session& session) const {
   wire::MemberList list;
-  for (const AttachedMember* member : members_) {
+  const auto add_entry = [&](MemberId id, const AttachedMember& member) {
     // A member that resumes on the same gateway can overlap with its predecessor.
-    const auto twin = std::ranges::find(list, member->id, &wire::ListedMember::member);
-    if (twin != list.end() && twin->epoch > member->epoch) continue;
+    const auto twin = std::ranges::find(list, id, &wire::ListedMember::member);
+    if (twin != list.end() && twin->epoch > member.epoch) return;
     (twin != list.end() ? *twin : list.emplace_back()) = {
-        member->id, member->epoch, {member->ticket.credential, member->ticket.secret}};
+        id, member.epoch, {member.ticket.credential, member.ticket.secret}};
+  };
+  for (const AttachedMember* member : members_) add_entry(member->id, *member);
+  for (const AttachedMember* member : members_) {
+    if (member->has_alias && list.size() < wire::kMaxSharedMemberCount)
+      add_entry(wire::get_alias(member->id), *member);
   }
   send_latest_value(now, session, wire::kMemberListRecord, wire::encode_member_list(list));
 }

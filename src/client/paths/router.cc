@@ -239,6 +239,17 @@ void Router::send_remote_packet(TimePoint now, const OutgoingPacket& packet,
   });
 }
 
+void Router::send_to_relay(TimePoint now, RelayId relay, const OutgoingPacket& packet,
+                           const wire::Receiver& receiver) const {
+  wire::MediaHeader header{.media_class = packet.media_class,
+                           .track = packet.track,
+                           .sender = member_.id,
+                           .sequence = packet.sequence};
+  header.receivers.push_back(receiver);
+  send_media_record(now, find_session({relay}), wire::kUplinkMediaRecord, wire::kUplinkMediaRecord,
+                    header, packet.payload);
+}
+
 void Router::send_control(TimePoint now, const membership::Member& receiver,
                           link::Session* direct_session, ByteView message,
                           bool is_for_all_locators) const {

@@ -39,6 +39,9 @@ class Router {
     return attachments_.find_recent_failover(now);
   }
   void send_packet(TimePoint now, const OutgoingPacket& packet) const;
+  // Sends `packet` through `relay` to `receiver`, which need not be a peer.
+  void send_to_relay(TimePoint now, RelayId relay, const OutgoingPacket& packet,
+                     const wire::Receiver& receiver) const;
   // Uses the direct session if there is one, and the overlay.
   void send_control(TimePoint now, const membership::Member& receiver,
                     link::Session* direct_session, ByteView message,

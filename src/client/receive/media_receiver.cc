@@ -34,7 +34,8 @@ void MediaReceiver::update_track(const Peer& sender, uint8_t track_id, Update up
 
 void MediaReceiver::open_cursor(const PacketView& packet) {
   const Peer* sender = peers_.find_peer(MemberId{packet.sender_id});
-  if (sender == nullptr || packet.track_id >= tracks_[sender->slot].size() ||
+  if (sender == nullptr || handover_.is_predecessor() ||
+      packet.track_id >= tracks_[sender->slot].size() ||
       !tracks_[sender->slot][packet.track_id].is_steady(packet.sequence + 1)) {
     return;
   }
@@ -277,12 +278,16 @@ void MediaReceiver::handle_record(TimePoint now, Peer& sender, const wire::Media
     return;
   }
   sender.last_receive_time = now;
+  if (handover_.is_predecessor() && !handover_.admit_record(sender.member.id, header)) return;
+  if (handover_.is_active()) {
+    // The predecessor's decoder continues up to the first frame that a new one can decode.
+    const bool can_start = packet && (header.media_class != wire::MediaClass::kVideo ||
+                                      packet->header.starts_independent_frame);
+    if (try_divert_record(now, sender, record, can_start)) return;
+  }
   update_track(sender, to_integer(header.track), [&](TrackReceiver& track) {
     if (skips_earlier_packets_ && !track.has_started()) {
-      TrackStart& start = track_starts_[sender.slot]
-                              .try_emplace(header.track, introduction_times_[sender.slot])
-                              .first->second;
-      if (!start.admit_record(now, sender, header)) {
+      if (!get_track_start(sender, header.track).admit_record(now, sender, header)) {
         ++statistics_.late_or_duplicate_packet_count;
         return;
       }
@@ -294,6 +299,27 @@ void MediaReceiver::handle_record(TimePoint now, Peer& sender, const wire::Media
       ++statistics_.late_or_duplicate_packet_count;
     }
   });
+}
+
+bool MediaReceiver::try_divert_record(TimePoint now, const Peer& sender,
+                                      const wire::MediaRecord& record, bool can_start) {
+  const wire::MediaHeader& header = record.header;
+  const MemberId id = sender.member.id;
+  if (!get_track_start(sender, header.track).admit_record(now, sender, header, can_start)) {
+    handover_.pass_record(now, id, record);
+    return true;
+  }
+  return handover_.try_defer(now, id, header,
+                             [this, id, header, payload = Payload(record.payload)](TimePoint time) {
+                               if (Peer* peer = peers_.find_peer(id))
+                                 handle_record(time, *peer, {header, payload.get_bytes()}, payload);
+                             });
+}
+
+TrackStart& MediaReceiver::get_track_start(const Peer& sender, TrackId track) {
+  return track_starts_[sender.slot]
+      .try_emplace(track, introduction_times_[sender.slot])
+      .first->second;
 }
 
 void MediaReceiver::expire_early_records(TimePoint now) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/paths/router.h"
+#include "client/receive/handover.h"
 #include "client/receive/track_cursor.h"
 #include "client/receive/track_receiver.h"
 #include "client/receive/track_start.h"
@@ -12,9 +13,14 @@ namespace listcast::client {
 class MediaReceiver {
  public:
   // `sink` may be null.
-  MediaReceiver(PeerTable& peers, const Router& router, EventQueue& events, PacketSink* sink,
-                ClientStatistics& statistics)
-      : sink_(sink), statistics_(statistics), peers_(peers), router_(router), events_(events) {}
+  MediaReceiver(PeerTable& peers, const Router& router, Handover& handover, EventQueue& events,
+                PacketSink* sink, ClientStatistics& statistics)
+      : sink_(sink),
+        statistics_(statistics),
+        peers_(peers),
+        router_(router),
+        handover_(handover),
+        events_(events) {}
 
   void set_member(MemberId member) { member_ = member; }
   // Starts each track at its first arrival, because another core may have delivered the rest.
@@ -82,6 +88,10 @@ class MediaReceiver {
 
   void handle_record(TimePoint now, Peer& sender, const wire::MediaRecord& record,
                      const Payload& storage);
+  // Returns whether the handover has taken `record`, for the predecessor or until its barrier.
+  bool try_divert_record(TimePoint now, const Peer& sender, const wire::MediaRecord& record,
+                         bool can_start);
+  TrackStart& get_track_start(const Peer& sender, TrackId track);
   void apply_cursor(const TrackCursor& cursor);
   void expire_early_records(TimePoint now);
   // Returns the tracks that have delivered a packet since the previous sample.
@@ -98,6 +108,7 @@ class MediaReceiver {
   MemberId member_{};
   PeerTable& peers_;
   const Router& router_;
+  Handover& handover_;
   EventQueue& events_;
   bool skips_earlier_packets_ = false;
   std::array<std::vector<TrackReceiver>, kMaxPeerCount> tracks_;  // By slot and track id

@@ -33,6 +33,8 @@ bool TrackReceiver::handle_packet(TimePoint now, TrackKind kind, const ParsedPac
   kind_ = kind;
   time_ = now;
   const uint64_t next_sequence = buffer_.get_next_sequence();
+  // In a large call, a resumed sender's notice of this does not fit the packet for every receiver.
+  add_gap({0, get_epoch_start(packet.header.sequence)}, GapReason::kSkipped);
   add_gap(packet.skipped, GapReason::kSkipped);
   detect_longer_path(now, packet.header.sequence);
   const bool is_first_packet = !has_started();

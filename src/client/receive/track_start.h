@@ -18,13 +18,15 @@ class TrackStart {
   // `introduction_time` is when this host learned of the sender.
   explicit TrackStart(TimePoint introduction_time) : introduction_time_(introduction_time) {}
 
-  // Returns whether the track may start with this record. Otherwise it starts with a later one.
-  bool admit_record(TimePoint now, const Peer& sender, const wire::MediaHeader& header);
+  // Returns whether the record is the track's first, which needs `can_start`, or follows that.
+  bool admit_record(TimePoint now, const Peer& sender, const wire::MediaHeader& header,
+                    bool can_start = true);
 
  private:
   TimePoint introduction_time_;
   TimePoint wait_end_time_ = kNever;
   uint64_t min_sequence_ = 0;
+  bool has_started_ = false;
 };
 
 }  // namespace listcast::client

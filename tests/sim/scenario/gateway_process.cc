@@ -10,6 +10,7 @@ using browser::WebSocketEvent;
 using enum WebSocketEvent::Kind;
 
 constexpr Duration kMinRoundInterval = 1ms;
+constexpr Duration kDrainPollInterval = 50ms;
 constexpr Duration kJobDuration = 500us;
 
 }  // namespace
@@ -92,6 +93,19 @@ void GatewayProcess::create_core() {
 void GatewayProcess::destroy_core() {
   for (const auto& [id, channel] : std::exchange(channels_, {})) channel->send_to_browser({kClose});
   core_.reset();
+}
+
+void GatewayProcess::start_drain(std::function<void()> handle_exit) {
+  core_->start_drain(read_clock());
+  update_timer();
+  poll_drain(read_clock() + config_->topology->get_config().relay.drain_timeout, handle_exit);
+}
+
+void GatewayProcess::poll_drain(TimePoint deadline, const std::function<void()>& handle_exit) {
+  post_input(kDrainPollInterval, [=, this] {
+    core_->count_sessions() == 0 || read_clock() >= deadline ? handle_exit()
+                                                             : poll_drain(deadline, handle_exit);
+  });
 }
 
 void GatewayProcess::handle_timeout() {

@@ -17,6 +17,8 @@ class GatewayProcess final : public Process, public WebSocketServer, private gat
 
   // What GET /v1/verdicts would return. Only while it runs.
   std::vector<telemetry::PublishedVerdict> list_verdicts() const;
+  // As SIGTERM does. Calls `handle_exit` once it has no session, or at the drain's timeout.
+  void start_drain(std::function<void()> handle_exit);
   void receive_datagram(Datagram datagram) override;
   void receive_event(const std::shared_ptr<WebSocketChannel>& channel,
                      browser::WebSocketEvent event) override;
@@ -40,6 +42,7 @@ class GatewayProcess final : public Process, public WebSocketServer, private gat
 
   void read_datagram(Datagram& datagram, Duration read_delay);
   void sample_telemetry();
+  void poll_drain(TimePoint deadline, const std::function<void()>& handle_exit);
 
   SimulatedPlatform& platform_;
   const std::shared_ptr<const gateway::GatewayConfig> config_;

@@ -14,10 +14,14 @@ constexpr double kLossEndS = 16;
 constexpr double kSettleDurationS = 10;
 // A page then has a standby again, so the next fault is a single one.
 constexpr double kMinFaultSpacingS = 5;
+// A browser may move twice before the node restarts.
+constexpr double kDrainDurationS = 6.5;
 
 class ScenarioDrawer {
  public:
-  explicit ScenarioDrawer(uint64_t seed) : world_(seed, /*is_traced=*/false) {}
+  ScenarioDrawer(uint64_t seed, std::optional<Profile> profile)
+      : world_(seed, /*is_traced=*/false),
+        profile_(profile >= Profile::kDrains ? *profile : draw_profile()) {}
 
   GatewayScenario draw_scenario() {
     const std::string name = fmt::format("gateways-{}-{}", get_name(profile_), world_.get_seed());
@@ -39,6 +43,14 @@ class ScenarioDrawer {
   }
 
  private:
+  Profile draw_profile() {
+    using enum Profile;
+    return world_.draw_item<Profile>({kMixedFaults, kMixedFaults, kMixedFaults, kGatewayFaults,
+                                      kGatewayFaults, kRelayFaults, kDirectoryFaults, kLinkLoss});
+  }
+  bool has_mixed_faults() const {
+    return profile_ == Profile::kMixedFaults || profile_ == Profile::kFaultyDrains;
+  }
   double draw_seconds(double low_s, double high_s) {
     return static_cast<double>(world_.draw_integer(1000 * low_s, 1000 * high_s)) / 1000;
   }
@@ -100,7 +112,6 @@ class ScenarioDrawer {
   }
 
   void draw_home_links() {
-    const bool is_mixed = profile_ == Profile::kMixedFaults;
     for (const int delay_ms : {2, 15}) {
       scenario_["home_links"]["classes"].push_back(
           {{"name", fmt::format("delay{}", delay_ms)},
@@ -109,7 +120,7 @@ class ScenarioDrawer {
            {"down_mbps", 100},
            {"delay_ms", delay_ms},
            {"jitter_ms", world_.draw_item<double>({0, 0, 2, 10})},
-           {"reorder_percent", is_mixed ? world_.draw_item<double>({0, 0, 2}) : 0}});
+           {"reorder_percent", has_mixed_faults() ? world_.draw_item<double>({0, 0, 2}) : 0}});
     }
   }
 
@@ -220,6 +231,22 @@ class ScenarioDrawer {
     stop_s_ = std::min(fault_end_s_, start_s + draw_seconds(0.01, limit_s));
   }
 
+  // The browsers of a site's last gateway move to another site.
+  void add_drains() {
+    for (double start_s = draw_seconds(0, 2); start_s + kDrainDurationS < fault_end_s_ + 2;
+         start_s += kDrainDurationS + draw_seconds(0.1, 1)) {
+      stop_s_ = start_s + kDrainDurationS;
+      const auto add_drain = [&](const char* type, const std::string& site) {
+        start_s_ = start_s + draw_seconds(0, world_.draw_item<double>({0, 0.5}));
+        add_fault({{"action", "drain"},
+                   {"target", {{"type", type}, {"site", site}, {"select", "busiest"}}}});
+      };
+      add_drain("gateway", sites_[0]);
+      if (sites_.size() > 1 && world_.draw_chance(0.5)) add_drain("gateway", draw_site());
+      if (world_.draw_chance(0.5)) add_drain("relay", sites_[0]);
+    }
+  }
+
   void draw_faults() {
     using Adder = void (ScenarioDrawer::*)();
     if (profile_ == Profile::kLinkLoss) {
@@ -228,7 +255,9 @@ class ScenarioDrawer {
                         {"loss_percent", world_.draw_integer(4, 8)},
                         {"target", draw_link_target()}});
     }
-    if (profile_ == Profile::kMixedFaults) {
+    if (profile_ >= Profile::kDrains) add_drains();
+    if (profile_ == Profile::kDrains) return;
+    if (has_mixed_faults()) {
       std::vector<Adder> adders{
           &ScenarioDrawer::add_gateway_fault,     &ScenarioDrawer::add_relay_fault,
           &ScenarioDrawer::add_directory_fault,   &ScenarioDrawer::add_site_fault,
@@ -272,7 +301,8 @@ class ScenarioDrawer {
     }
     add_expectation("P8", "refused_join_applied_count", "==", 0);
     add_expectation("recovery", "delivery_ratio", ">=", 1)["window_s"] = {end_s_ - 1, end_s_};
-    if (profile_ == Profile::kMixedFaults) return;
+    if (has_mixed_faults()) return;
+    if (profile_ == Profile::kDrains) add_expectation("drains", "delivery_ratio", ">=", 1);
     if (profile_ == Profile::kLinkLoss) {
       add_expectation("P6", "attribution_delay_max_s", "<=", 15)["filter"]["faults"] = {"f0"};
       return;
@@ -283,10 +313,7 @@ class ScenarioDrawer {
   }
 
   World world_;
-  const Profile profile_ = world_.draw_item<Profile>(
-      {Profile::kMixedFaults, Profile::kMixedFaults, Profile::kMixedFaults, Profile::kGatewayFaults,
-       Profile::kGatewayFaults, Profile::kRelayFaults, Profile::kDirectoryFaults,
-       Profile::kLinkLoss});
+  const Profile profile_;
   const double fault_end_s_ = profile_ == Profile::kLinkLoss ? kLossEndS : kFaultEndS;
   const double end_s_ = fault_end_s_ + kSettleDurationS + 1;
   std::vector<std::string> sites_;
@@ -298,8 +325,8 @@ class ScenarioDrawer {
 
 }  // namespace
 
-GatewayScenario draw_gateway_scenario(uint64_t seed) {
-  return ScenarioDrawer(seed).draw_scenario();
+GatewayScenario draw_gateway_scenario(uint64_t seed, std::optional<Profile> profile) {
+  return ScenarioDrawer(seed, profile).draw_scenario();
 }
 
 }  // namespace listcast::sim

@@ -13,6 +13,7 @@ struct GatewayScenario {
   std::string json_text;
 };
 
-GatewayScenario draw_gateway_scenario(uint64_t seed);
+// `profile` replaces the seed's if it is one that no seed draws.
+GatewayScenario draw_gateway_scenario(uint64_t seed, std::optional<Profile> profile = {});
 
 }  // namespace listcast::sim

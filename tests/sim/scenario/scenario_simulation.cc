@@ -105,9 +105,9 @@ int simulate_scenario(const ScenarioOptions& options) {
   return lab::run_and_check_scenario(scenario, options.scenario_file, run_options, backend);
 }
 
-SimulationResult simulate_gateway_seed(uint64_t seed,
+SimulationResult simulate_gateway_seed(uint64_t seed, std::optional<Profile> profile,
                                        const std::filesystem::path& output_directory) {
-  const GatewayScenario drawn = draw_gateway_scenario(seed);
+  const GatewayScenario drawn = draw_gateway_scenario(seed, profile);
   SimulationResult result{drawn.profile};
   try {
     const lab::Scenario scenario = lab::parse_scenario(drawn.json_text);

@@ -30,7 +30,7 @@ int simulate_scenario(const ScenarioOptions& options);
 
 // Runs and checks the scenario of draw_gateway_scenario. `output_directory`, unless empty, gets the
 // scenario file and the history.
-SimulationResult simulate_gateway_seed(uint64_t seed,
+SimulationResult simulate_gateway_seed(uint64_t seed, std::optional<Profile> profile,
                                        const std::filesystem::path& output_directory);
 
 }  // namespace listcast::sim

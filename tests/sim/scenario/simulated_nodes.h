@@ -20,6 +20,11 @@ class SimulatedNode : public lab::Node {
   void kill_process() override {
     if (has_process()) process.kill_process();
   }
+  void start_drain() override {
+    if constexpr (requires { process.start_drain({}); }) {
+      if (process.is_running()) process.start_drain([this] { process.kill_process(); });
+    }
+  }
   void pause_process() override {
     if (process.is_running()) process.pause_process();
   }
