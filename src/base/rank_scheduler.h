@@ -101,7 +101,7 @@ class RankScheduler {
   }
 
   // The cutoff was set by a backlog, and says nothing about the load. Its next rise admits all.
-  void distrust_cutoff() { raise_step_ = kMaxRaiseStep; }
+  void invalidate_cutoff() { raise_step_ = kMaxRaiseStep; }
 
   TimePoint get_next_deadline() const {
     if (is_empty()) return kNever;

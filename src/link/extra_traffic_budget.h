@@ -20,7 +20,7 @@ class ExtraTrafficBudget {
 
   // Returns whether the budget allows `size` more bytes, and then charges them.
   bool try_charge(size_t size, bool is_priority) {
-    return try_charge_above(size, -kOverdraft * (is_priority ? 2 : 1));
+    return try_charge_above(size, -kMaxDeficitBytes * (is_priority ? 2 : 1));
   }
   // The same for bytes that must leave `reserve` for others.
   bool try_charge_above(size_t size, double reserve) {
@@ -32,9 +32,9 @@ class ExtraTrafficBudget {
  private:
   // It repairs 20% of loss.
   static constexpr double kShare = 0.25;
-  // In bytes, for a hop with little traffic. Priority records have twice as much, so audio draws
-  // when nothing else can.
-  static constexpr double kOverdraft = 6000;
+  // For a hop with little traffic. Priority records have twice as much, so audio is repaired when
+  // nothing else is.
+  static constexpr double kMaxDeficitBytes = 6000;
 
   double balance_ = 0;
   TimePoint time_;

@@ -238,7 +238,7 @@ void Attachments::handle_feedback(TimePoint now, link::Session& session,
   if (attachment.sent_status != status_) send_status(now, attachment);
 }
 
-void Attachments::move_calls(TimePoint now, const LoadLedger::Moves& moves) {
+void Attachments::move_calls(TimePoint now, const LoadTable::Moves& moves) {
   for (Attachment& attachment : attachments_) {
     const auto move = moves.find(attachment.hop.call);
     if (move == moves.end()) continue;
@@ -271,13 +271,13 @@ void Attachments::send_status(TimePoint now, Attachment& attachment) const {
 
 // A member's copies are sent by this relay or by those of its receivers, so the larger of its two
 // rates counts a copy within a call about once.
-std::vector<LoadLedger::CallWork> Attachments::list_calls(TimePoint now) const {
-  std::map<CallId, LoadLedger::CallWork> calls;
+std::vector<LoadTable::CallWork> Attachments::list_calls(TimePoint now) const {
+  std::map<CallId, LoadTable::CallWork> calls;
   for (const Attachment& attachment : attachments_) {
     if (!attachment.may_be_active || attachment.move_to != kNoRelay || attachment.members.empty() ||
         !attachment.session->carries_media(now))
       continue;
-    LoadLedger::CallWork& call = calls[attachment.hop.call];
+    LoadTable::CallWork& call = calls[attachment.hop.call];
     double work = 0;
     for (const Member& member : attachment.members)
       work += std::max(member.policer.get_copy_rate(), member.delivery_rate);
@@ -288,7 +288,7 @@ std::vector<LoadLedger::CallWork> Attachments::list_calls(TimePoint now) const {
     }
     if (call.home_relay == kNoRelay) call.home_relay = attachment.home_relay;
     if (attachment.home_relay == call.home_relay && call.home_relay != kNoRelay)
-      call.guest_work += work;
+      call.remote_site_work += work;
   }
   // A muted member may be the only one that remembers the last move.
   for (const Attachment& attachment : attachments_) {
@@ -296,7 +296,7 @@ std::vector<LoadLedger::CallWork> Attachments::list_calls(TimePoint now) const {
     if (const auto call = calls.find(attachment.hop.call); call != calls.end())
       call->second.is_pinned = true;
   }
-  std::vector<LoadLedger::CallWork> list;
+  std::vector<LoadTable::CallWork> list;
   list.reserve(calls.size());
   for (const auto& [id, call] : calls) list.push_back(call);
   return list;

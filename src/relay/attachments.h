@@ -5,7 +5,7 @@
 #include "auth/ticket.h"
 #include "link/endpoint.h"
 #include "relay/call_downlinks.h"
-#include "relay/load_ledger.h"
+#include "relay/load_table.h"
 #include "relay/media_handler.h"
 #include "relay/relay_config.h"
 #include "relay/uplink_policer.h"
@@ -40,9 +40,9 @@ class Attachments final : private link::EndpointHandler {
   void set_load_percent(uint8_t load_percent);
   bool is_busy() const { return is_busy_; }
   // Tells the members of each call in `moves` to move to its relay.
-  void move_calls(TimePoint now, const LoadLedger::Moves& moves);
+  void move_calls(TimePoint now, const LoadTable::Moves& moves);
   // Returns the calls that have media here, without the members that were told to move.
-  std::vector<LoadLedger::CallWork> list_calls(TimePoint now) const;
+  std::vector<LoadTable::CallWork> list_calls(TimePoint now) const;
   void transfer_slots(TimePoint now, const std::bitset<256>& slots, Attachments& target);
   void close_all(TimePoint now);
 

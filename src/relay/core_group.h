@@ -8,7 +8,7 @@
 
 #include "base/payload.h"
 #include "link/types.h"
-#include "relay/load_ledger.h"
+#include "relay/load_table.h"
 #include "relay/route_table.h"
 #include "telemetry/relay_telemetry.h"
 
@@ -96,7 +96,7 @@ class CoreGroup {
   // Null until core 0 has published one.
   std::shared_ptr<const Routing> get_routing() const;
 
-  const std::shared_ptr<LoadLedger>& get_ledger() const { return ledger_; }
+  const std::shared_ptr<LoadTable>& get_load_table() const { return load_table_; }
   const std::shared_ptr<telemetry::SharedAttribution>& get_attribution() const {
     return attribution_;
   }
@@ -109,7 +109,7 @@ class CoreGroup {
   };
 
   const std::function<void(size_t)> wake_core_;
-  const std::shared_ptr<LoadLedger> ledger_ = std::make_shared<LoadLedger>();
+  const std::shared_ptr<LoadTable> load_table_ = std::make_shared<LoadTable>();
   const std::shared_ptr<telemetry::SharedAttribution> attribution_;
   std::atomic<size_t> core_count_ = 0;
   std::array<std::atomic<uint8_t>, kSlotCount> owners_{};

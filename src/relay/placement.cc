@@ -1,4 +1,4 @@
-// How a core exchanges loads and call offers with its neighbors. The LoadLedger decides.
+// How a core exchanges loads and call offers with its neighbors. The LoadTable decides.
 #include <cmath>
 #include <numeric>
 
@@ -25,30 +25,30 @@ void RelayCore::offer_calls(TimePoint now) {
   const double demand_ratio = static_cast<double>(std::exchange(offered_work_, 0) + 1) /
                               static_cast<double>(std::exchange(forwarded_work_, 0) + 1);
   reported_work_ = 0;
-  const double load = ledger_->get_load(now);
+  const double load = load_table_->get_load(now);
   // Clients would wait for a busy relay to move its calls, and avoid it for a minute.
-  if (!ledger_->is_recovering(now)) attachments_.set_load_percent(std::lround(100 * load));
+  if (!load_table_->is_recovering(now)) attachments_.set_load_percent(std::lround(100 * load));
   const bool is_behind = scheduler_.is_congested() ||
                          input_delay_ + scheduler_.get_delay(now) >= RunScheduler::kDeadline;
-  if (!is_behind && !ledger_->has_excess_load(now) && now < call_check_time_) return;
+  if (!is_behind && !load_table_->has_excess_load(now) && now < call_check_time_) return;
   call_check_time_ = now + kCallCheckInterval;
 
-  const LoadLedger::CoreReport report{this, is_behind ? std::optional(demand_ratio) : std::nullopt,
-                                      invalid_rate, input_delay_};
-  std::vector<LoadLedger::CallWork> calls = attachments_.list_calls(now);
-  for (LoadLedger::CallWork& call : calls) {
+  const LoadTable::CoreReport report{this, is_behind ? std::optional(demand_ratio) : std::nullopt,
+                                     invalid_rate, input_delay_};
+  std::vector<LoadTable::CallWork> calls = attachments_.list_calls(now);
+  for (LoadTable::CallWork& call : calls) {
     if (call.home_relay != kNoRelay) call.home_site = topology_->find_site(call.home_relay);
   }
   for (const auto& [target, call, call_load] :
-       ledger_->select_offers(now, report, std::move(calls), list_candidates())) {
+       load_table_->select_offers(now, report, std::move(calls), list_candidates())) {
     send_placement(now, target,
                    {.kind = wire::PlacementKind::kOffer, .call = call, .call_load = call_load});
   }
 }
 
 // A link may be suspect because of this relay's own overload, which is no reason to leave the site.
-std::vector<LoadLedger::Candidate> RelayCore::list_candidates() const {
-  std::vector<LoadLedger::Candidate> candidates;
+std::vector<LoadTable::Candidate> RelayCore::list_candidates() const {
+  std::vector<LoadTable::Candidate> candidates;
   for (const LinkState& link : neighbors_.get_routes().get_links()) {
     const std::optional<topology::SiteIndex> site = topology_->find_site(link.neighbor);
     const bool is_in_site = site == topology_->find_site(self_);
@@ -60,7 +60,7 @@ std::vector<LoadLedger::Candidate> RelayCore::list_candidates() const {
 }
 
 void RelayCore::send_placement(TimePoint now, RelayId neighbor, wire::Placement placement) {
-  placement.relay_load = ledger_->get_advertised_load(now);
+  placement.relay_load = load_table_->get_advertised_load(now);
   neighbors_.send_record(now, neighbor, wire::kPlacementRecord,
                          Payload(wire::encode_placement(placement)),
                          {.reliability = link::Reliability::kRetransmit});
@@ -70,14 +70,14 @@ bool RelayCore::handle_peer_record(TimePoint now, RelayId neighbor, uint8_t type
   using enum wire::PlacementKind;
   const auto placement = wire::parse_placement(record);
   if (type != wire::kPlacementRecord || !placement) return false;
-  ledger_->set_neighbor_load(neighbor, placement->relay_load);
+  load_table_->set_neighbor_load(neighbor, placement->relay_load);
   if (placement->kind == kOffer) {
     const bool is_accepted = !neighbors_.is_isolated(now) &&
-                             ledger_->accept_offer(now, placement->call, placement->call_load);
+                             load_table_->accept_offer(now, placement->call, placement->call_load);
     send_placement(now, neighbor,
                    {.kind = is_accepted ? kAcceptance : kRefusal, .call = placement->call});
   } else if (placement->kind != kLoadReport) {
-    ledger_->handle_answer(now, neighbor, placement->call, placement->kind == kAcceptance);
+    load_table_->handle_answer(now, neighbor, placement->call, placement->kind == kAcceptance);
   }
   return true;
 }
@@ -86,12 +86,13 @@ void RelayCore::prepare_peer_feedback(TimePoint now, RelayId neighbor, link::Ses
   TimePoint& report_time = load_report_times_[neighbor];
   if (now < report_time) return;
   report_time = now + kLoadReportInterval;
-  session.send_record(now, wire::kPlacementRecord,
-                      wire::encode_placement({.relay_load = ledger_->get_advertised_load(now)}));
+  session.send_record(
+      now, wire::kPlacementRecord,
+      wire::encode_placement({.relay_load = load_table_->get_advertised_load(now)}));
 }
 
 RelayId RelayCore::find_move_target(TimePoint now, CallId call) {
-  return ledger_->find_move_target(now, call);
+  return load_table_->find_move_target(now, call);
 }
 
 }  // namespace listcast::relay

@@ -34,7 +34,7 @@ RelayCore::RelayCore(TimePoint now, const RelayOptions& options, const RelayConf
       attachments_(options.relay, config, options.read_wall_clock, *this, telemetry_, client_sink,
                    random),
       neighbors_(now, options.relay, *group_, index_, config, *this, telemetry_, peer_sink, random),
-      ledger_(group_->get_ledger()),
+      load_table_(group_->get_load_table()),
       sample_time_(now + telemetry::kSampleInterval) {
   hold_policy_.set_max_hold_time(settings_.max_hold_time);
   attachments_.get_endpoint().set_send_drop_log(group_->get_attribution()->send_drops);
@@ -60,9 +60,9 @@ void RelayCore::set_backlog(TimePoint now, const Backlog& backlog) {
     stall_end_ = std::max(stall_end_, now + std::min(backlog.age, kBacklogReportDuration));
   }
   const Duration read_interval = now - std::exchange(read_time_, std::max(read_time_, now));
-  if (backlog.age - backlog.send_delay >= LoadLedger::kStallDelay) {
-    read_interval >= LoadLedger::kStallDelay ? ledger_->note_stall(now)
-                                             : ledger_->note_backlog(now);
+  if (backlog.age - backlog.send_delay >= LoadTable::kStallDelay) {
+    read_interval >= LoadTable::kStallDelay ? load_table_->note_stall(now)
+                                            : load_table_->note_backlog(now);
   }
   // Repairs of what an overflowing socket loses would keep it overflowing.
   if (backlog.buffer_fill > Backlog::kCriticalBufferFill) {
@@ -76,12 +76,12 @@ void RelayCore::set_load(TimePoint now, const Load& load) {
   const double utilization =
       load.is_saturated ? 1 : std::max(load.thread_utilization, load.relay_utilization);
   utilization_ = std::max(utilization, std::midpoint(utilization, utilization_));
-  ledger_->set_utilization(now, round_budget_.is_blocked() ? 1 : load.relay_utilization,
-                           offered_work_ - std::exchange(reported_work_, offered_work_),
-                           scheduler_.is_shedding());
-  if (ledger_->has_stalled(now)) {
-    scheduler_.distrust_cutoff();
-    for (auto& [neighbor, link] : congested_links_) link.get_scheduler().distrust_cutoff();
+  load_table_->set_utilization(now, round_budget_.is_blocked() ? 1 : load.relay_utilization,
+                               offered_work_ - std::exchange(reported_work_, offered_work_),
+                               scheduler_.is_shedding());
+  if (load_table_->has_stalled(now)) {
+    scheduler_.invalidate_cutoff();
+    for (auto& [neighbor, link] : congested_links_) link.get_scheduler().invalidate_cutoff();
   }
   offer_calls(now);
 }
@@ -95,9 +95,9 @@ void RelayCore::handle_timeout(TimePoint now) {
   attachments_.set_status(
       now, {drain_deadline_ != kNever, is_isolated,
             is_isolated && now < start_time_ + wire::kRelayStartDuration, attachments_.is_busy()});
-  if (const uint64_t count = ledger_->get_move_count();
+  if (const uint64_t count = load_table_->get_move_count();
       std::exchange(move_count_, count) != count) {
-    attachments_.move_calls(now, ledger_->list_recent_moves());
+    attachments_.move_calls(now, load_table_->list_recent_moves());
   }
   attachments_.handle_timeout(now);
   if (now >= sample_time_) sample_counters(now);
@@ -151,7 +151,7 @@ void RelayCore::start_drain(TimePoint now) {
   drain_deadline_ = now + settings_.drain_timeout;
   earliest_drain_end_ = now + (attachments_.get_count() > 0 ? kMinDrainDuration : 0ms);
   neighbors_.start_drain(now);
-  ledger_->start_drain();
+  load_table_->start_drain();
 }
 
 bool RelayCore::is_drained(TimePoint now) const {

@@ -139,7 +139,7 @@ class RelayCore final : private MediaHandler {
   void prepare_peer_feedback(TimePoint now, RelayId neighbor, link::Session& session) override;
   RelayId find_move_target(TimePoint now, CallId call) override;
   void offer_calls(TimePoint now);
-  std::vector<LoadLedger::Candidate> list_candidates() const;
+  std::vector<LoadTable::Candidate> list_candidates() const;
   void send_placement(TimePoint now, RelayId neighbor, wire::Placement placement);
 
   InvalidDatagramCounts count_invalid_datagrams();
@@ -155,8 +155,8 @@ class RelayCore final : private MediaHandler {
   Attachments attachments_;
   Neighbors neighbors_;
   HoldPolicy hold_policy_;
-  std::shared_ptr<LoadLedger> ledger_;
-  // The ledger's move count that the attachments know.
+  std::shared_ptr<LoadTable> load_table_;
+  // The load table's move count that the attachments know.
   uint64_t move_count_ = 0;
   TimePoint offer_time_;
   TimePoint call_check_time_;
@@ -181,7 +181,7 @@ class RelayCore final : private MediaHandler {
   // Packets times receivers, since the last round of offers.
   uint64_t offered_work_ = 0;
   uint64_t forwarded_work_ = 0;
-  // The part of offered_work_ that the ledger has.
+  // The part of offered_work_ that the load table has.
   uint64_t reported_work_ = 0;
   TimePoint sample_time_;
   TimePoint last_media_time_ = TimePoint::min();

@@ -133,11 +133,11 @@ TEST_F(RankSchedulerTest, ServesEveryStreamTwoSecondsAfterAPause) {
   }
 }
 
-TEST_F(RankSchedulerTest, DistrustedCutoffEndsInOneStep) {
+TEST_F(RankSchedulerTest, InvalidatedCutoffEndsInOneStep) {
   apply_load(5, 3s);
   apply_load(0.5, 50ms);
   ASSERT_GT(std::ranges::count(is_shed, true), 150);
-  scheduler.distrust_cutoff();
+  scheduler.invalidate_cutoff();
   apply_load(0.5, 200ms);
   EXPECT_EQ(std::ranges::count(is_shed, true), 0);
 }

@@ -58,12 +58,12 @@ class RelayHealthTest : public CallFixture {
   // Makes `relay` ask its members of the call to move.
   void move_call(const Relay& relay, RelayId target) {
     const CallId call{participants_[0].core.get_roster().call_id};
-    relay::LoadLedger& ledger = *relay.group->get_ledger();
-    ledger.set_neighbor_load(target, 0);
-    for (const Duration age : {100ms, 0ms}) ledger.set_utilization(now() - age, 1, 0);
-    ledger.select_offers(now(), {.demand_ratio = 1.01}, {{call, 2}, {CallId{1}, 1}, {CallId{2}, 1}},
-                         {{{target, true}}});
-    ledger.handle_answer(now(), target, call, /*is_accepted=*/true);
+    relay::LoadTable& table = *relay.group->get_load_table();
+    table.set_neighbor_load(target, 0);
+    for (const Duration age : {100ms, 0ms}) table.set_utilization(now() - age, 1, 0);
+    table.select_offers(now(), {.demand_ratio = 1.01}, {{call, 2}, {CallId{1}, 1}, {CallId{2}, 1}},
+                        {{{target, true}}});
+    table.handle_answer(now(), target, call, /*is_accepted=*/true);
     relay.core->set_load(now(), {});
   }
 

@@ -49,7 +49,7 @@ TEST_F(PlacementTest, WholeCallsMoveToASiblingAndTheRelayForgetsThem) {
   EXPECT_EQ(clients.back().primary_status.load_percent, 30);
 }
 
-TEST_F(PlacementTest, GuestsReturnToTheirSiteOnceItHasRoomAndTheirPinHasEnded) {
+TEST_F(PlacementTest, RemoteMembersReturnToTheirSiteOnceItHasRoomAndTheirPinHasEnded) {
   // Client 1 is in the same call, and in its own site.
   clients[0].primary_session->send_record(network.now, wire::kAssignmentRecord,
                                           wire::encode_assignment({RelayId{3}, 15'000}));

@@ -1,4 +1,4 @@
-#include "relay/load_ledger.h"
+#include "relay/load_table.h"
 
 #include <gtest/gtest.h>
 
@@ -16,7 +16,7 @@ class ClusterModel {
  public:
   // Relay indexes count in site order. Sites lie on a line, 20 ms apart.
   ClusterModel(size_t site_count, size_t relays_per_site, uint64_t seed)
-      : ledgers_(site_count * relays_per_site), relays_per_site_(relays_per_site), random_(seed) {}
+      : tables_(site_count * relays_per_site), relays_per_site_(relays_per_site), random_(seed) {}
 
   // Adds calls of 3 to 12 members, mostly small. A relay carries about 60 of them.
   void add_calls(size_t relay, double load) {
@@ -29,7 +29,7 @@ class ClusterModel {
 
   void run_for(Duration duration) {
     for (const TimePoint end = now_ + duration; now_ < end; now_ += 100ms) {
-      for (size_t relay = 0; relay < ledgers_.size(); ++relay) run_relay(relay);
+      for (size_t relay = 0; relay < tables_.size(); ++relay) run_relay(relay);
       for (Call& call : calls_) {
         if (now_ - 200ms >= call.move_time) call.relay = call.target;
       }
@@ -44,7 +44,7 @@ class ClusterModel {
 
   double get_max_load() const {
     double load = 0;
-    for (size_t relay = 0; relay < ledgers_.size(); ++relay) load = std::max(load, get_load(relay));
+    for (size_t relay = 0; relay < tables_.size(); ++relay) load = std::max(load, get_load(relay));
     return load;
   }
 
@@ -58,7 +58,7 @@ class ClusterModel {
   void stall_relay(size_t relay, Duration duration) {
     speeds[relay] = 0.01;
     for (const TimePoint end = now_ + duration; now_ < end; run_for(100ms)) {
-      ledgers_[relay].note_stall(now_);
+      tables_[relay].note_stall(now_);
     }
     speeds[relay] = get_load(relay) / 2;
     run_for(1s);
@@ -81,21 +81,21 @@ class ClusterModel {
   topology::SiteIndex get_site(size_t relay) const { return relay / relays_per_site_; }
 
   void run_relay(size_t relay) {
-    LoadLedger& ledger = ledgers_[relay];
+    LoadTable& table = tables_[relay];
     const double noise = 0.85 + 0.003 * random_.draw_below(100);
-    ledger.set_utilization(now_, std::min(1.0, get_load(relay) / speeds[relay] * noise),
-                           static_cast<uint64_t>(1e4 * get_load(relay)));
-    std::vector<LoadLedger::Candidate> candidates;
-    for (size_t other = 0; other < ledgers_.size(); ++other) {
+    table.set_utilization(now_, std::min(1.0, get_load(relay) / speeds[relay] * noise),
+                          static_cast<uint64_t>(1e4 * get_load(relay)));
+    std::vector<LoadTable::Candidate> candidates;
+    for (size_t other = 0; other < tables_.size(); ++other) {
       if (other == relay) continue;
       const int distance =
           std::abs(static_cast<int>(other / relays_per_site_ - relay / relays_per_site_));
       candidates.push_back({RelayId(other + 1), distance == 0, distance * 20ms, get_site(other)});
       if (now_.time_since_epoch() % 500ms == 0ms) {
-        ledger.set_neighbor_load(RelayId(other + 1), ledgers_[other].get_advertised_load(now_));
+        table.set_neighbor_load(RelayId(other + 1), tables_[other].get_advertised_load(now_));
       }
     }
-    std::vector<LoadLedger::CallWork> calls;
+    std::vector<LoadTable::CallWork> calls;
     for (size_t index = 0; index < calls_.size(); ++index) {
       const Call& call = calls_[index];
       if (call.relay != relay || call.target != relay) continue;
@@ -103,17 +103,17 @@ class ClusterModel {
       if (get_site(call.home) == get_site(relay)) continue;
       calls.back().home_relay = RelayId(call.home + 1);
       calls.back().home_site = get_site(call.home);
-      calls.back().guest_work = calls.back().work;
+      calls.back().remote_site_work = calls.back().work;
     }
     const double demand = get_load(relay) / speeds[relay];
     if (demand <= 1) punctual_times_[relay] = now_;
     const bool is_congested = now_ > punctual_times_[relay] + 200ms;
-    const LoadLedger::CoreReport report{this, is_congested ? std::optional(demand) : std::nullopt};
-    for (const auto& offer : ledger.select_offers(now_, report, calls, candidates)) {
-      LoadLedger& target = ledgers_[to_integer(offer.target) - 1];
+    const LoadTable::CoreReport report{this, is_congested ? std::optional(demand) : std::nullopt};
+    for (const auto& offer : table.select_offers(now_, report, calls, candidates)) {
+      LoadTable& target = tables_[to_integer(offer.target) - 1];
       const bool is_accepted = target.accept_offer(now_, offer.call, offer.call_load);
-      ledger.set_neighbor_load(offer.target, target.get_advertised_load(now_));
-      ledger.handle_answer(now_, offer.target, offer.call, is_accepted);
+      table.set_neighbor_load(offer.target, target.get_advertised_load(now_));
+      table.handle_answer(now_, offer.target, offer.call, is_accepted);
       if (!is_accepted) continue;
       Call& call = calls_[to_integer(offer.call)];
       EXPECT_LE(std::exchange(call.move_time, now_), now_ - 60s);
@@ -122,7 +122,7 @@ class ClusterModel {
     }
   }
 
-  std::deque<LoadLedger> ledgers_;
+  std::deque<LoadTable> tables_;
   size_t relays_per_site_;
   SeededRandom random_;
   std::vector<Call> calls_;
@@ -131,17 +131,17 @@ class ClusterModel {
   TimePoint now_{100s};
 };
 
-class LoadLedgerTest : public ::testing::TestWithParam<int> {};
-INSTANTIATE_TEST_SUITE_P(Seeds, LoadLedgerTest, ::testing::Range(1, 6));
+class LoadTableTest : public ::testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, LoadTableTest, ::testing::Range(1, 6));
 
-TEST_P(LoadLedgerTest, NothingMovesBelowAThirdOfTheCapacity) {
+TEST_P(LoadTableTest, NothingMovesBelowAThirdOfTheCapacity) {
   ClusterModel model(2, 3, GetParam());
   model.add_calls(0, 0.28);
   model.run_for(30s);
   EXPECT_EQ(model.move_count, 0);
 }
 
-TEST_P(LoadLedgerTest, BusiestRelayEndsNearItsSiteMean) {
+TEST_P(LoadTableTest, BusiestRelayEndsNearItsSiteMean) {
   ClusterModel model(2, 6, GetParam());
   const std::array loads{0.68, 0.55, 0.4, 0.32, 0.25, 0.2};
   for (size_t relay = 0; relay < loads.size(); ++relay) model.add_calls(relay, loads[relay]);
@@ -154,7 +154,7 @@ TEST_P(LoadLedgerTest, BusiestRelayEndsNearItsSiteMean) {
   EXPECT_EQ(model.get_load(6), 0);
 }
 
-TEST_P(LoadLedgerTest, TwiceTheCapacityFitsIntoTheSiteWithinThreeSeconds) {
+TEST_P(LoadTableTest, TwiceTheCapacityFitsIntoTheSiteWithinThreeSeconds) {
   ClusterModel model(2, 3, GetParam());
   model.run_for(1s);
   model.add_calls(0, 2);
@@ -165,7 +165,7 @@ TEST_P(LoadLedgerTest, TwiceTheCapacityFitsIntoTheSiteWithinThreeSeconds) {
   EXPECT_NEAR(model.get_load(0) + model.get_load(1) + model.get_load(2), 2, 1e-6);
 }
 
-TEST_P(LoadLedgerTest, FullSiteSpillsIntoTheNearestOneAndGetsItsCallsBack) {
+TEST_P(LoadTableTest, FullSiteSpillsIntoTheNearestOneAndGetsItsCallsBack) {
   ClusterModel model(3, 2, GetParam());
   model.run_for(1s);
   model.add_calls(0, 1.4);
@@ -181,7 +181,7 @@ TEST_P(LoadLedgerTest, FullSiteSpillsIntoTheNearestOneAndGetsItsCallsBack) {
   EXPECT_EQ(model.get_load(2) + model.get_load(3), 0);
 }
 
-TEST_P(LoadLedgerTest, CappedRelayEvacuatesAtOnceAndGetsNoCallBack) {
+TEST_P(LoadTableTest, CappedRelayEvacuatesAtOnceAndGetsNoCallBack) {
   for (const double speed : {0.1, 0.003}) {
     ClusterModel model(2, 2, GetParam());
     model.add_calls(0, 2.8 * speed);
@@ -198,7 +198,7 @@ TEST_P(LoadLedgerTest, CappedRelayEvacuatesAtOnceAndGetsNoCallBack) {
   }
 }
 
-TEST_P(LoadLedgerTest, CappedRelayThatIsAloneInItsSiteEvacuatesAllCalls) {
+TEST_P(LoadTableTest, CappedRelayThatIsAloneInItsSiteEvacuatesAllCalls) {
   ClusterModel model(2, 1, GetParam());
   model.add_calls(0, 0.28);
   model.run_for(5s);
@@ -207,7 +207,7 @@ TEST_P(LoadLedgerTest, CappedRelayThatIsAloneInItsSiteEvacuatesAllCalls) {
   EXPECT_EQ(model.get_load(0), 0);
 }
 
-TEST_P(LoadLedgerTest, StallMovesNothingButALaterOverloadDoes) {
+TEST_P(LoadTableTest, StallMovesNothingButALaterOverloadDoes) {
   for (const double load : {0.1, 0.7}) {
     ClusterModel model(2, 1, GetParam());
     model.add_calls(0, load);
@@ -221,81 +221,81 @@ TEST_P(LoadLedgerTest, StallMovesNothingButALaterOverloadDoes) {
   }
 }
 
-TEST(LoadLedgerEvacuationTest, DistantBackupIsPreferredAndItsAnswerIsNotAwaited) {
+TEST(LoadTableEvacuationTest, DistantBackupIsPreferredAndItsAnswerIsNotAwaited) {
   for (const Duration rtt : {100ms, 300ms}) {
-    LoadLedger ledger;
+    LoadTable table;
     TimePoint now{100s};
     for (int index = 0; index < 23; ++index) {
-      ledger.set_utilization(now += 100ms, index < 20 ? 0.1 : 1, 1000);
+      table.set_utilization(now += 100ms, index < 20 ? 0.1 : 1, 1000);
     }
-    for (const int neighbor : {2, 3}) ledger.set_neighbor_load(RelayId(neighbor), 0);
+    for (const int neighbor : {2, 3}) table.set_neighbor_load(RelayId(neighbor), 0);
     const auto offers =
-        ledger.select_offers(now, {this, 2}, {{.call = CallId{1}, .work = 1, .backup = RelayId{3}}},
-                             {{{RelayId{2}, false, rtt - 20ms, 1}, {RelayId{3}, false, rtt, 2}}});
+        table.select_offers(now, {this, 2}, {{.call = CallId{1}, .work = 1, .backup = RelayId{3}}},
+                            {{{RelayId{2}, false, rtt - 20ms, 1}, {RelayId{3}, false, rtt, 2}}});
     ASSERT_EQ(offers.size(), 1);
     EXPECT_EQ(offers[0].target, RelayId{3});
-    EXPECT_EQ(ledger.find_move_target(now, CallId{1}), rtt == 300ms ? RelayId{3} : kNoRelay);
+    EXPECT_EQ(table.find_move_target(now, CallId{1}), rtt == 300ms ? RelayId{3} : kNoRelay);
   }
 }
 
-TEST(LoadLedgerEvacuationTest, AnswerIsNotAwaitedBehindABacklog) {
+TEST(LoadTableEvacuationTest, AnswerIsNotAwaitedBehindABacklog) {
   for (const Duration input_delay : {100ms, 30ms}) {
     for (const bool is_refused : {false, true}) {
-      LoadLedger ledger;
+      LoadTable table;
       TimePoint now{100s};
       for (int index = 0; index < 23; ++index) {
-        ledger.set_utilization(now += 100ms, index < 20 ? 0.1 : 1, 1000);
+        table.set_utilization(now += 100ms, index < 20 ? 0.1 : 1, 1000);
       }
-      ledger.set_neighbor_load(RelayId{2}, 0);
+      table.set_neighbor_load(RelayId{2}, 0);
       const auto is_moved_by_round = [&] {
-        ledger.select_offers(now, {.core = this, .demand_ratio = 2, .input_delay = input_delay},
-                             {{CallId{1}, 1}}, {{{RelayId{2}, false, 60ms, 1}}});
-        return ledger.find_move_target(now, CallId{1}) == RelayId{2};
+        table.select_offers(now, {.core = this, .demand_ratio = 2, .input_delay = input_delay},
+                            {{CallId{1}, 1}}, {{{RelayId{2}, false, 60ms, 1}}});
+        return table.find_move_target(now, CallId{1}) == RelayId{2};
       };
       EXPECT_EQ(is_moved_by_round(), input_delay == 100ms);
-      if (is_refused) ledger.handle_answer(now, RelayId{2}, CallId{1}, /*is_accepted=*/false);
-      ledger.set_utilization(now += 120ms, 1, 1000);
+      if (is_refused) table.handle_answer(now, RelayId{2}, CallId{1}, /*is_accepted=*/false);
+      table.set_utilization(now += 120ms, 1, 1000);
       EXPECT_EQ(is_moved_by_round(), input_delay == 100ms || !is_refused);
     }
   }
 }
 
-TEST(LoadLedgerEvacuationTest, RelayThatShedsKeepsOfferingButDoesNotEvacuate) {
-  LoadLedger ledger;
+TEST(LoadTableEvacuationTest, RelayThatShedsKeepsOfferingButDoesNotEvacuate) {
+  LoadTable table;
   TimePoint now{100s};
-  for (int index = 0; index < 20; ++index) ledger.set_utilization(now += 100ms, 0.8, 800);
+  for (int index = 0; index < 20; ++index) table.set_utilization(now += 100ms, 0.8, 800);
   for (int index = 0; index < 30; ++index) {
-    ledger.set_utilization(now += 100ms, 0.5, 2000, /*is_shedding=*/true);
+    table.set_utilization(now += 100ms, 0.5, 2000, /*is_shedding=*/true);
   }
-  const std::vector<LoadLedger::CallWork> calls{{CallId{1}, 1}};
-  ledger.select_offers(now, {this, 3}, calls, {});
-  EXPECT_EQ(ledger.get_load(now), 1);
-  ledger.set_utilization(now += 100ms, 1, 1100);
-  ledger.set_neighbor_load(RelayId{2}, 0);
-  EXPECT_TRUE(ledger
+  const std::vector<LoadTable::CallWork> calls{{CallId{1}, 1}};
+  table.select_offers(now, {this, 3}, calls, {});
+  EXPECT_EQ(table.get_load(now), 1);
+  table.set_utilization(now += 100ms, 1, 1100);
+  table.set_neighbor_load(RelayId{2}, 0);
+  EXPECT_TRUE(table
                   .select_offers(now, {this, 1.1}, {{CallId{1}, 1, /*is_pinned=*/true}},
                                  {{{RelayId{2}, true}}})
                   .empty());
 }
 
-TEST(LoadLedgerStallTest, RelayAcceptsNoCallUntilItHasRecovered) {
-  LoadLedger ledger;
-  ledger.note_stall(TimePoint{100s});
-  EXPECT_FALSE(ledger.accept_offer(TimePoint{102s}, CallId{1}, 0.1));
-  EXPECT_TRUE(ledger.accept_offer(TimePoint{104s}, CallId{1}, 0.1));
+TEST(LoadTableStallTest, RelayAcceptsNoCallUntilItHasRecovered) {
+  LoadTable table;
+  table.note_stall(TimePoint{100s});
+  EXPECT_FALSE(table.accept_offer(TimePoint{102s}, CallId{1}, 0.1));
+  EXPECT_TRUE(table.accept_offer(TimePoint{104s}, CallId{1}, 0.1));
 }
 
-TEST(LoadLedgerStallTest, IntermittentlyStarvedRelayAcceptsNoCall) {
-  LoadLedger ledger;
+TEST(LoadTableStallTest, IntermittentlyStarvedRelayAcceptsNoCall) {
+  LoadTable table;
   TimePoint now{100s};
   for (int index = 0; index < 30; ++index) {
-    ledger.set_utilization(now += 100ms, index == 25 ? 1 : 0.1, 1000);
+    table.set_utilization(now += 100ms, index == 25 ? 1 : 0.1, 1000);
   }
-  EXPECT_FALSE(ledger.accept_offer(now, CallId{1}, 0.1));
-  EXPECT_TRUE(ledger.accept_offer(now + 1s, CallId{1}, 0.1));
+  EXPECT_FALSE(table.accept_offer(now, CallId{1}, 0.1));
+  EXPECT_TRUE(table.accept_offer(now + 1s, CallId{1}, 0.1));
 }
 
-TEST_P(LoadLedgerTest, BurstOnARelayThatFitsIntoItsCapDoesNotEvacuateIt) {
+TEST_P(LoadTableTest, BurstOnARelayThatFitsIntoItsCapDoesNotEvacuateIt) {
   ClusterModel model(1, 2, GetParam());
   model.add_calls(0, 0.3);
   model.add_calls(1, 0.6);
@@ -310,18 +310,18 @@ TEST_P(LoadLedgerTest, BurstOnARelayThatFitsIntoItsCapDoesNotEvacuateIt) {
   EXPECT_GT(model.get_load(0), load / 2);
 }
 
-TEST_P(LoadLedgerTest, OneThreadThatShedsMovesNothingFromALightlyLoadedRelay) {
-  LoadLedger ledger;
-  ledger.set_neighbor_load(RelayId{2}, 0);
+TEST_P(LoadTableTest, OneThreadThatShedsMovesNothingFromALightlyLoadedRelay) {
+  LoadTable table;
+  table.set_neighbor_load(RelayId{2}, 0);
   for (TimePoint now{100s}; now < TimePoint{110s}; now += 100ms) {
-    ledger.set_utilization(now, 0.12, 1000);
-    const std::vector<LoadLedger::CallWork> calls{{CallId{1}, 1}, {CallId{2}, 1}, {CallId{3}, 1}};
+    table.set_utilization(now, 0.12, 1000);
+    const std::vector<LoadTable::CallWork> calls{{CallId{1}, 1}, {CallId{2}, 1}, {CallId{3}, 1}};
     ASSERT_TRUE(
-        ledger.select_offers(now, {this, 1.02}, calls, {{{RelayId{2}, false, 92ms, 1}}}).empty());
+        table.select_offers(now, {this, 1.02}, calls, {{{RelayId{2}, false, 92ms, 1}}}).empty());
   }
 }
 
-TEST_P(LoadLedgerTest, NothingMovesWhenEveryRelayIsOverloaded) {
+TEST_P(LoadTableTest, NothingMovesWhenEveryRelayIsOverloaded) {
   ClusterModel model(2, 2, GetParam());
   model.add_calls(0, 6);
   model.run_for(15s);

@@ -1,4 +1,4 @@
-#include "relay/load_ledger.h"
+#include "relay/load_table.h"
 
 #include <algorithm>
 #include <utility>
@@ -13,7 +13,7 @@ constexpr double kMinOfferLoad = 1.0 / 3;
 constexpr double kMaxImbalance = 1.12;
 constexpr double kFullLoad = LoadMeter::kFullLoad;
 constexpr double kMaxAcceptedLoad = 0.85;
-// Far enough below kFullLoad that guests who return do not have to leave again.
+// Far enough below kFullLoad that remote members who return do not have to leave again.
 constexpr double kMaxReturnLoad = 0.7;
 // Clients have moved and the smoothed utilization shows it after this time.
 constexpr Duration kSettleTime = 3 * LoadMeter::kSmoothingTime;
@@ -27,7 +27,7 @@ constexpr size_t kMaxEvacuationOfferCount = 64;
 
 }  // namespace
 
-struct LoadLedger::Round {
+struct LoadTable::Round {
   TimePoint now;
   // The largest first, so that few calls move.
   std::span<const CallWork> calls;
@@ -42,61 +42,61 @@ struct LoadLedger::Round {
   }
 };
 
-void LoadLedger::set_utilization(TimePoint now, double utilization, uint64_t work,
-                                 bool is_shedding) {
+void LoadTable::set_utilization(TimePoint now, double utilization, uint64_t work,
+                                bool is_shedding) {
   const std::lock_guard lock(mutex_);
   remove_expired_transfers(now);
   meter_.add_sample(now, utilization, work, is_shedding);
   if (meter_.get_load() <= kMinOfferLoad) balanced_time_ = now;
 }
 
-void LoadLedger::note_backlog(TimePoint now) {
+void LoadTable::note_backlog(TimePoint now) {
   const std::lock_guard lock(mutex_);
   recovery_end_ = now + kRecoveryDuration;
 }
 
-void LoadLedger::note_stall(TimePoint now) {
+void LoadTable::note_stall(TimePoint now) {
   const std::lock_guard lock(mutex_);
   recovery_end_ = stall_recovery_end_ = now + kRecoveryDuration;
   evacuation_end_ = {};
 }
 
-bool LoadLedger::has_stalled(TimePoint now) const {
+bool LoadTable::has_stalled(TimePoint now) const {
   const std::lock_guard lock(mutex_);
   return now < stall_recovery_end_;
 }
 
-bool LoadLedger::is_recovering(TimePoint now) const {
+bool LoadTable::is_recovering(TimePoint now) const {
   const std::lock_guard lock(mutex_);
   return now < recovery_end_;
 }
 
-void LoadLedger::start_drain() {
+void LoadTable::start_drain() {
   const std::lock_guard lock(mutex_);
   is_draining_ = true;
 }
 
-double LoadLedger::get_load(TimePoint now) const {
+double LoadTable::get_load(TimePoint now) const {
   const std::lock_guard lock(mutex_);
   return std::clamp(compute_load(now), 0.0, 1.0);
 }
 
-double LoadLedger::get_advertised_load(TimePoint now) const {
+double LoadTable::get_advertised_load(TimePoint now) const {
   const std::lock_guard lock(mutex_);
   return now < refusal_end_ ? 1 : std::clamp(compute_load(now), 0.0, 1.0);
 }
 
-void LoadLedger::set_neighbor_load(RelayId neighbor, double load) {
+void LoadTable::set_neighbor_load(RelayId neighbor, double load) {
   const std::lock_guard lock(mutex_);
   neighbor_loads_[neighbor] = load;
 }
 
-bool LoadLedger::has_excess_load(TimePoint now) const {
+bool LoadTable::has_excess_load(TimePoint now) const {
   const std::lock_guard lock(mutex_);
   return compute_load(now) > kMinOfferLoad || now < evacuation_end_;
 }
 
-double LoadLedger::compute_load(TimePoint now) const {
+double LoadTable::compute_load(TimePoint now) const {
   if (is_draining_) return 1;
   double load = meter_.get_load();
   for (const Transfer& transfer : transfers_) {
@@ -110,7 +110,7 @@ double LoadLedger::compute_load(TimePoint now) const {
 }
 
 // A neighbor's report includes the calls that it has accepted.
-double LoadLedger::compute_neighbor_load(RelayId neighbor) const {
+double LoadTable::compute_neighbor_load(RelayId neighbor) const {
   const auto report = neighbor_loads_.find(neighbor);
   if (report == neighbor_loads_.end()) return 1;
   double load = report->second;
@@ -120,8 +120,8 @@ double LoadLedger::compute_neighbor_load(RelayId neighbor) const {
   return load;
 }
 
-double LoadLedger::compute_offer_threshold(TimePoint now,
-                                           std::span<const Candidate> candidates) const {
+double LoadTable::compute_offer_threshold(TimePoint now,
+                                          std::span<const Candidate> candidates) const {
   double sum = compute_load(now);
   int relay_count = 1;
   for (const Candidate& candidate : candidates) {
@@ -132,8 +132,8 @@ double LoadLedger::compute_offer_threshold(TimePoint now,
   return std::clamp(kMaxImbalance * sum / relay_count, kMinOfferLoad, kFullLoad);
 }
 
-double LoadLedger::update_core_work(TimePoint now, const CoreReport& report,
-                                    std::span<const CallWork> calls) {
+double LoadTable::update_core_work(TimePoint now, const CoreReport& report,
+                                   std::span<const CallWork> calls) {
   std::erase_if(cores_, [&](const CoreWork& entry) {
     return entry.core == report.core || now >= entry.time + kSettleTime;
   });
@@ -144,9 +144,9 @@ double LoadLedger::update_core_work(TimePoint now, const CoreReport& report,
   return total_work;
 }
 
-std::vector<LoadLedger::Offer> LoadLedger::select_offers(TimePoint now, const CoreReport& report,
-                                                         std::vector<CallWork> calls,
-                                                         std::span<const Candidate> candidates) {
+std::vector<LoadTable::Offer> LoadTable::select_offers(TimePoint now, const CoreReport& report,
+                                                       std::vector<CallWork> calls,
+                                                       std::span<const Candidate> candidates) {
   const std::lock_guard lock(mutex_);
   const double total_work = update_core_work(now, report, calls);
   if (is_draining_ || now < stall_recovery_end_ || total_work == 0) return {};
@@ -180,7 +180,7 @@ std::vector<LoadLedger::Offer> LoadLedger::select_offers(TimePoint now, const Co
       start_move(now, transfer);
     }
   }
-  return_guests(round);
+  return_remote_members(round);
 
   if (compute_load(now) <= compute_offer_threshold(now, candidates)) balanced_time_ = now;
   // The smoothed load outlasts a stall, and a brief imbalance is measurement noise.
@@ -195,7 +195,7 @@ std::vector<LoadLedger::Offer> LoadLedger::select_offers(TimePoint now, const Co
   return std::move(round.offers);
 }
 
-void LoadLedger::return_guests(Round& round) {
+void LoadTable::return_remote_members(Round& round) {
   for (const CallWork& call : round.calls) {
     if (!call.home_site || !can_offer(round, call)) continue;
     offer_call(round, call, call.home_relay, kMaxReturnLoad,
@@ -203,7 +203,7 @@ void LoadLedger::return_guests(Round& round) {
   }
 }
 
-void LoadLedger::offer_within_site(Round& round) {
+void LoadTable::offer_within_site(Round& round) {
   for (const CallWork& call : round.calls) {
     const double load = compute_load(round.now);
     double max_load = kMaxAcceptedLoad;
@@ -219,7 +219,7 @@ void LoadLedger::offer_within_site(Round& round) {
 }
 
 // No call that offer_within_site has left fits into the site.
-void LoadLedger::offer_to_other_sites(Round& round) {
+void LoadTable::offer_to_other_sites(Round& round) {
   for (const CallWork& call : round.calls) {
     if (!round.is_evacuating && compute_load(round.now) <= kFullLoad) return;
     if (!can_offer(round, call)) continue;
@@ -228,14 +228,14 @@ void LoadLedger::offer_to_other_sites(Round& round) {
   }
 }
 
-bool LoadLedger::can_offer(const Round& round, const CallWork& call) const {
+bool LoadTable::can_offer(const Round& round, const CallWork& call) const {
   return !round.is_complete() && (!call.is_pinned || round.is_evacuating) &&
          std::ranges::find(transfers_, call.call, &Transfer::call) == transfers_.end();
 }
 
-void LoadLedger::offer_call(Round& round, const CallWork& call, RelayId home_relay, double max_load,
-                            const auto& is_allowed) {
-  const double work = home_relay != kNoRelay ? call.guest_work : call.work;
+void LoadTable::offer_call(Round& round, const CallWork& call, RelayId home_relay, double max_load,
+                           const auto& is_allowed) {
+  const double work = home_relay != kNoRelay ? call.remote_site_work : call.work;
   const double load = work * round.load_per_work;
   const double target_load = round.is_evacuating ? work * usual_load_per_work_ : load;
   const Candidate* target = nullptr;
@@ -261,13 +261,13 @@ void LoadLedger::offer_call(Round& round, const CallWork& call, RelayId home_rel
   }
 }
 
-void LoadLedger::start_move(TimePoint now, Transfer& transfer) {
+void LoadTable::start_move(TimePoint now, Transfer& transfer) {
   if (std::exchange(transfer.is_started, true)) return;
   if (now < evacuation_end_) refusal_end_ = now + wire::kPinDuration;
   ++move_count_;
 }
 
-bool LoadLedger::accept_offer(TimePoint now, CallId call, double call_load) {
+bool LoadTable::accept_offer(TimePoint now, CallId call, double call_load) {
   const std::lock_guard lock(mutex_);
   remove_expired_transfers(now);
   // The arriving members would be told to follow the leaving ones.
@@ -283,7 +283,7 @@ bool LoadLedger::accept_offer(TimePoint now, CallId call, double call_load) {
   return true;
 }
 
-void LoadLedger::handle_answer(TimePoint now, RelayId neighbor, CallId call, bool is_accepted) {
+void LoadTable::handle_answer(TimePoint now, RelayId neighbor, CallId call, bool is_accepted) {
   const std::lock_guard lock(mutex_);
   const auto transfer = std::ranges::find_if(transfers_, [&](const Transfer& entry) {
     return entry.call == call && entry.move.target == neighbor && !entry.is_accepted;
@@ -300,7 +300,7 @@ void LoadLedger::handle_answer(TimePoint now, RelayId neighbor, CallId call, boo
   start_move(now, *transfer);
 }
 
-RelayId LoadLedger::find_move_target(TimePoint now, CallId call) const {
+RelayId LoadTable::find_move_target(TimePoint now, CallId call) const {
   const std::lock_guard lock(mutex_);
   const auto transfer = std::ranges::find_if(transfers_, [&](const Transfer& entry) {
     return entry.call == call && entry.is_started && entry.move.home_relay == kNoRelay &&
@@ -309,7 +309,7 @@ RelayId LoadLedger::find_move_target(TimePoint now, CallId call) const {
   return transfer != transfers_.end() ? transfer->move.target : kNoRelay;
 }
 
-LoadLedger::Moves LoadLedger::list_recent_moves() const {
+LoadTable::Moves LoadTable::list_recent_moves() const {
   const std::lock_guard lock(mutex_);
   Moves moves;
   for (const Transfer& transfer : transfers_) {
@@ -318,7 +318,7 @@ LoadLedger::Moves LoadLedger::list_recent_moves() const {
   return moves;
 }
 
-void LoadLedger::remove_expired_transfers(TimePoint now) {
+void LoadTable::remove_expired_transfers(TimePoint now) {
   std::erase_if(transfers_,
                 [&](const Transfer& transfer) { return now >= transfer.time + kSettleTime; });
 }

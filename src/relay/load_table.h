@@ -18,7 +18,7 @@ namespace listcast::relay {
 // Forwarding never reads it.
 //
 // A load is a fraction of one relay's capacity.
-class LoadLedger {
+class LoadTable {
  public:
   // Twice the period of a CPU quota. Clients leave a relay that is silent for this long, and
   // return.
@@ -30,11 +30,11 @@ class LoadLedger {
     double work = 0;
     // It has moved in the last minute.
     bool is_pinned = false;
-    // Where its guests, the members that were moved here from another site, belong.
+    // The relay and site of its remote members, which were moved here from another site.
     RelayId home_relay = kNoRelay;
     std::optional<topology::SiteIndex> home_site;
     // Their part of `work`.
-    double guest_work = 0;
+    double remote_site_work = 0;
     // A relay to which its members are already attached.
     RelayId backup = kNoRelay;
   };
@@ -65,7 +65,7 @@ class LoadLedger {
 
   struct Move {
     RelayId target = kNoRelay;
-    // Unless this is kNoRelay, only the guests from this relay move.
+    // Unless this is kNoRelay, only the remote members from this relay move.
     RelayId home_relay = kNoRelay;
   };
   using Moves = absl::flat_hash_map<CallId, Move>;
@@ -87,7 +87,7 @@ class LoadLedger {
   // For neighbors. A relay that has had to evacuate looks idle, and is not.
   double get_advertised_load(TimePoint now) const;
   void set_neighbor_load(RelayId neighbor, double load);
-  // If not, select_offers can only return guests to their site.
+  // If not, select_offers can only return remote members to their site.
   bool has_excess_load(TimePoint now) const;
 
   // Returns the offers to send now for `calls`, which are all active calls of the core.
@@ -135,11 +135,11 @@ class LoadLedger {
   double compute_offer_threshold(TimePoint now, std::span<const Candidate> candidates) const;
   // Returns the work of all cores.
   double update_core_work(TimePoint now, const CoreReport& report, std::span<const CallWork> calls);
-  void return_guests(Round& round);
+  void return_remote_members(Round& round);
   void offer_within_site(Round& round);
   void offer_to_other_sites(Round& round);
   bool can_offer(const Round& round, const CallWork& call) const;
-  // Offers `call`, or its guests from `home_relay`, to the nearest and then least loaded candidate
+  // Offers `call`, or its members from `home_relay`, to the nearest and then least loaded candidate
   // that satisfies `is_allowed` and stays within `max_load`, if there is one.
   void offer_call(Round& round, const CallWork& call, RelayId home_relay, double max_load,
                   const auto& is_allowed);
