@@ -1,6 +1,10 @@
 """One gateway serves its calls on several threads, and on one port."""
 
 import contextlib
+import ctypes
+import errno
+import os
+import platform
 import re
 import socket
 import struct
@@ -22,6 +26,20 @@ def start_cluster(make_cluster: Any, *arguments: str, **environment: str) -> Clu
     cluster.start_node(FIRST, f"--threads={THREAD_COUNT}", *arguments, environment=environment)
     cluster.start_all()
     return cluster
+
+
+def can_use_ebpf() -> bool:
+    """Creates a map of sockets without the product's code, so that a fault there fails the test."""
+    system_call_number = {"x86_64": 321, "aarch64": 280}[platform.machine()]
+    map_create, reuseport_sockarray = 0, 20
+    attributes = struct.pack("4I", reuseport_sockarray, 4, 4, 1)
+    libc = ctypes.CDLL(None, use_errno=True)
+    descriptor: int = libc.syscall(system_call_number, map_create, attributes, len(attributes))
+    if descriptor < 0:
+        assert ctypes.get_errno() in (errno.EPERM, errno.ENOSYS)
+        return False
+    os.close(descriptor)
+    return True
 
 
 def read_answer(connection: Connection) -> str:
@@ -63,9 +81,10 @@ def test_datagrams_and_tcp_connections_reach_their_thread(
         "LD_PRELOAD": str(BUILD_DIRECTORY / "lib" / "libtest_interposer.so"),
         "INTERPOSER_REFUSE_STEERING": "1",
     }
+    if has_steering and not can_use_ebpf():
+        pytest.skip("steering needs CAP_BPF, and a kernel with the bpf system call")
     cluster = start_cluster(make_cluster, **environment)
-    if has_steering and "without eBPF" in cluster.get_log_file(FIRST).read_text():
-        pytest.skip("steering needs CAP_BPF")
+    assert ("without eBPF" not in cluster.get_log_file(FIRST).read_text()) == has_steering
     address = parse_address(cluster.read_nodes()[FIRST]["media_address"])
     with contextlib.ExitStack() as stack:
         senders = []

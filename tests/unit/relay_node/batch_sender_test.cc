@@ -2,6 +2,9 @@
 #include "node/batch_sender.h"
 
 #include <poll.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <sys/utsname.h>
 
 #include "base/random.h"
 #include "io/clock.h"
@@ -19,6 +22,19 @@ SocketAddress make_address(uint32_t host_index, uint16_t port = 9) {
   return SocketAddress::from_ipv4(0x0a000000 + host_index, port);
 }
 
+// Asks the kernel without the product's code, so that a fault in that code fails the test.
+const char* find_missing_zero_copy_support() {
+  utsname system{};
+  uname(&system);
+  if (strverscmp(system.release, "6.15") < 0) return "zero-copy sends need Linux 6.15";
+  // A kernel that offers io_uring refuses only the null parameters.
+  if (syscall(SYS_io_uring_setup, 1, nullptr) < 0 && errno != EFAULT) return "io_uring is denied";
+  const Bytes memory(4 * 1024 * 1024);
+  if (mlock(memory.data(), memory.size()) != 0) return "zero-copy sends need locked memory";
+  munlock(memory.data(), memory.size());
+  return nullptr;
+}
+
 // The parameter is whether sends are zero-copy.
 class BatchSenderTest : public testing::PrivateNetworkTest,
                         public ::testing::WithParamInterface<bool> {
@@ -26,8 +42,10 @@ class BatchSenderTest : public testing::PrivateNetworkTest,
   void SetUp() override {
     PrivateNetworkTest::SetUp();
     if (IsSkipped()) return;
+    if (const char* reason = GetParam() ? find_missing_zero_copy_support() : nullptr)
+      GTEST_SKIP() << reason;
     sender->set_zero_copy(GetParam());
-    if (sender->is_zero_copy() != GetParam()) GTEST_SKIP() << "zero-copy sends are unavailable";
+    ASSERT_EQ(sender->is_zero_copy(), GetParam());
     socket = std::make_unique<RelaySocket>(cluster::NodeAddress{make_address(1, 1000)},
                                            io::PortSharing::kNone, send_drops);
     socket->set_batch_sender(sender.get());
