@@ -103,6 +103,14 @@ class RankScheduler {
   // The cutoff was set by a backlog, and says nothing about the load. Its next rise admits all.
   void invalidate_cutoff() { raise_step_ = kMaxRaiseStep; }
 
+  // The load is about to fall. A backlog is served in the order of arrival for another deadline,
+  // unless it is about to reach kMaxWait.
+  void await_relief(TimePoint now) {
+    if (is_shedding() || get_delay(now) >= 2 * deadline_) return;
+    is_congested_ = false;
+    deadline_start_ = now;
+  }
+
   TimePoint get_next_deadline() const {
     if (is_empty()) return kNever;
     const TimePoint push_time = entries_.front().push_time;
@@ -201,7 +209,8 @@ class RankScheduler {
       raise_step_ /= 2;
     }
     const Rank rank = std::exchange(lowest_shed_rank_, kNoCutoff);
-    cutoff_ = rank + std::min(raise_step_, kNoCutoff - rank);
+    cutoff_ =
+        raise_step_ == kMaxRaiseStep ? kNoCutoff : rank + std::min(raise_step_, kNoCutoff - rank);
     raise_step_ = std::min(2 * raise_step_, kMaxRaiseStep);
     is_probing_ = is_shedding();
     raise_time_ = now + kRaiseInterval;

@@ -235,6 +235,8 @@ void Attachments::handle_feedback(TimePoint now, link::Session& session,
   Attachment& attachment = attachments_[session.get_tag()];
   discard_unsampled_outage(now, attachment);
   attachment.may_be_active = true;
+  attachment.media_start_time =
+      session.carries_media(now) ? std::min(attachment.media_start_time, now) : kNever;
   if (attachment.sent_status != status_) send_status(now, attachment);
 }
 
@@ -279,8 +281,12 @@ std::vector<LoadTable::CallWork> Attachments::list_calls(TimePoint now) const {
       continue;
     LoadTable::CallWork& call = calls[attachment.hop.call];
     double work = 0;
-    for (const Member& member : attachment.members)
-      work += std::max(member.policer.get_copy_rate(), member.delivery_rate);
+    for (const Member& member : attachment.members) {
+      work += UplinkPolicer::compute_rate(
+          std::max(member.policer.get_copy_count(),
+                   find_downlink(attachment.hop.call, member.id)->copy_count),
+          now - std::min(now, attachment.media_start_time));
+    }
     call.call = attachment.hop.call;
     call.work += work;
     if (call.backup == kNoRelay) {
@@ -314,17 +320,17 @@ void Attachments::sample_links(TimePoint now) {
     attachment.may_be_active =
         attachment.may_be_active && (session.is_active(now) || !session.is_responsive());
     if (attachment.may_be_active) attachment.activity_time = now;
+    if (!session.carries_media(now)) attachment.media_start_time = kNever;
     // A client retries a spare path rarely, so its outage would seem to last until then.
     if (attachment.may_be_active && !session.is_responsive() &&
         session.get_last_receive_time() < now - telemetry::kSampleInterval) {
       session.send_feedback(now);
     }
     attachment.is_idle = attachment.activity_time < now - kMeasurementTimeout;
-    for (Member& member : attachment.members) {
-      const uint32_t copy_count =
-          std::exchange(find_downlink(attachment.hop.call, member.id)->copy_count, 0);
-      member.delivery_rate +=
-          (copy_count / to_seconds(telemetry::kSampleInterval) - member.delivery_rate) / 4;
+    for (const Member& member : attachment.members) {
+      uint32_t& copy_count = find_downlink(attachment.hop.call, member.id)->copy_count;
+      if (attachment.media_start_time == kNever) copy_count = 0;
+      UplinkPolicer::decay_count(copy_count);
     }
     telemetry_.sample_link(now, attachment.hop, session.get_statistics(),
                            session.is_responsive() || !attachment.may_be_active,

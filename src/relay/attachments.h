@@ -78,8 +78,6 @@ class Attachments final : private link::EndpointHandler {
     uint32_t epoch = 0;
     UplinkPolicer policer;
     WallTime ticket_expiry;
-    // Smoothed, in copies per second.
-    double delivery_rate = 0;
   };
 
   // What a shared session has been told for all its members, also for later ones.
@@ -112,6 +110,8 @@ class Attachments final : private link::EndpointHandler {
     // From the member's wire::Assignment.
     RelayId home_relay = kNoRelay;
     TimePoint pin_end;
+    // Since then the session has carried media, or kNever.
+    TimePoint media_start_time = kNever;
     RelayStatus sent_status;
     // kNever while the session is responsive.
     TimePoint failure_time = kNever;

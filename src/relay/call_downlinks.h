@@ -15,7 +15,7 @@ struct Downlink {
   // In CallDownlinks::get_log.
   link::PacketLog::ReaderSet log_reader = 0;
   link::Session* session = nullptr;
-  // Since the last Attachments::sample_links.
+  // Decays as UplinkPolicer::get_copy_count does.
   uint32_t copy_count = 0;
   // The other relay that senders last listed for the member.
   RelayId backup = kNoRelay;

@@ -46,6 +46,7 @@ void LoadMeter::end_interval() {
 
 bool LoadMeter::set_demand_ratio(double demand_ratio) {
   const double demand = recent_utilization_ * demand_ratio;
+  excess_demand_ = std::max(demand / kMaxDemandRatio, 1.0);
   if (demand <= 1) return false;
   load_ = std::min(demand, kMaxDemandRatio);
   return true;

@@ -21,6 +21,8 @@ class LoadMeter {
   bool set_demand_ratio(double demand_ratio);
 
   double get_load() const { return load_; }
+  // The latest demand over the load that it has set, which is limited. At least 1.
+  double get_excess_demand() const { return excess_demand_; }
   // Of about the last 100 ms.
   double get_recent_utilization() const { return recent_utilization_; }
   // If the relay is full with work that usually leaves it half idle, as under a CPU quota or a
@@ -39,6 +41,7 @@ class LoadMeter {
 
   TimePoint sample_time_ = kNever;
   double load_ = 0;
+  double excess_demand_ = 1;
   double recent_utilization_ = 0;
   Duration interval_duration_{};
   Totals interval_;

@@ -13,6 +13,11 @@ constexpr double kMinOfferLoad = 1.0 / 3;
 constexpr double kMaxImbalance = 1.12;
 constexpr double kFullLoad = LoadMeter::kFullLoad;
 constexpr double kMaxAcceptedLoad = 0.85;
+// A relay sends longer batches as it saturates, so it carries a little more than its load predicts.
+// Its calls then miss the delay limit, but no video stops.
+constexpr double kMaxUrgentLoad = 1;
+// The rest of the capacity drains the backlog.
+constexpr double kRelievedLoad = 0.95;
 // Far enough below kFullLoad that remote members who return do not have to leave again.
 constexpr double kMaxReturnLoad = 0.7;
 // Clients have moved and the smoothed utilization shows it after this time.
@@ -35,6 +40,10 @@ struct LoadTable::Round {
   double load_per_work = 0;
   bool is_evacuating = false;
   Duration input_delay{};
+  // Video is late, and is shed unless calls leave.
+  bool is_overloaded = false;
+  // See wire::Placement. It applies within the site.
+  bool is_urgent = false;
   std::vector<Offer> offers;
 
   bool is_complete() const {
@@ -48,6 +57,7 @@ void LoadTable::set_utilization(TimePoint now, double utilization, uint64_t work
   remove_expired_transfers(now);
   meter_.add_sample(now, utilization, work, is_shedding);
   if (meter_.get_load() <= kMinOfferLoad) balanced_time_ = now;
+  accepts_urgent_offers_ |= meter_.get_load() <= kMaxAcceptedLoad;
 }
 
 void LoadTable::note_backlog(TimePoint now) {
@@ -120,8 +130,7 @@ double LoadTable::compute_neighbor_load(RelayId neighbor) const {
   return load;
 }
 
-double LoadTable::compute_offer_threshold(TimePoint now,
-                                          std::span<const Candidate> candidates) const {
+double LoadTable::compute_site_load(TimePoint now, std::span<const Candidate> candidates) const {
   double sum = compute_load(now);
   int relay_count = 1;
   for (const Candidate& candidate : candidates) {
@@ -129,7 +138,12 @@ double LoadTable::compute_offer_threshold(TimePoint now,
     sum += compute_neighbor_load(candidate.relay);
     ++relay_count;
   }
-  return std::clamp(kMaxImbalance * sum / relay_count, kMinOfferLoad, kFullLoad);
+  return sum / relay_count;
+}
+
+double LoadTable::compute_offer_threshold(TimePoint now,
+                                          std::span<const Candidate> candidates) const {
+  return std::clamp(kMaxImbalance * compute_site_load(now, candidates), kMinOfferLoad, kFullLoad);
 }
 
 double LoadTable::update_core_work(TimePoint now, const CoreReport& report,
@@ -165,6 +179,7 @@ std::vector<LoadTable::Offer> LoadTable::select_offers(TimePoint now, const Core
     if (usual_load && !has_evacuated) usual_load_per_work_ = *usual_load / total_work;
     if (usual_load || has_evacuated) evacuation_end_ = now + kSettleTime;
   }
+  cancel_unanswered_offers(now, report.input_delay);
   std::ranges::sort(calls, std::greater(),
                     [](const CallWork& call) { return std::pair(call.work, call.call); });
   Round round{now,
@@ -172,7 +187,8 @@ std::vector<LoadTable::Offer> LoadTable::select_offers(TimePoint now, const Core
               candidates,
               std::max(compute_load(now), 0.0) / total_work,
               now < evacuation_end_,
-              report.input_delay};
+              report.input_delay,
+              report.demand_ratio && meter_.get_load() > kFullLoad};
   // An answer that is not back by the next round may wait in the socket for much longer.
   for (Transfer& transfer : transfers_) {
     if (round.is_evacuating && transfer.move.target != kNoRelay && !transfer.is_refused &&
@@ -186,12 +202,17 @@ std::vector<LoadTable::Offer> LoadTable::select_offers(TimePoint now, const Core
   // The smoothed load outlasts a stall, and a brief imbalance is measurement noise.
   const bool is_full =
       meter_.get_load() > kFullLoad && meter_.get_recent_utilization() > kMaxAcceptedLoad;
+  accepts_urgent_offers_ &= !round.is_overloaded;
+  // If the site's relays together cannot carry their load, those that still keep up are spared.
+  round.is_urgent = round.is_overloaded && !round.is_evacuating &&
+                    compute_site_load(now, candidates) <= kMaxUrgentLoad;
   // Shedding can leave a relay far from full.
-  const bool is_overloaded = report.demand_ratio && meter_.get_load() > kFullLoad;
-  if (is_full || is_overloaded || round.is_evacuating || now >= balanced_time_ + kSettleTime) {
+  if (is_full || round.is_overloaded || round.is_evacuating ||
+      now >= balanced_time_ + kSettleTime) {
     offer_within_site(round);
   }
   if (is_full || round.is_evacuating) offer_to_other_sites(round);
+  if (round.is_urgent) level_site(round);
   return std::move(round.offers);
 }
 
@@ -221,16 +242,33 @@ void LoadTable::offer_within_site(Round& round) {
 // No call that offer_within_site has left fits into the site.
 void LoadTable::offer_to_other_sites(Round& round) {
   for (const CallWork& call : round.calls) {
-    if (!round.is_evacuating && compute_load(round.now) <= kFullLoad) return;
+    const double load = compute_load(round.now);
     if (!can_offer(round, call)) continue;
-    offer_call(round, call, kNoRelay, kMaxAcceptedLoad,
-               [](const Candidate& candidate) { return !candidate.is_in_site; });
+    offer_call(round, call, kNoRelay, kMaxAcceptedLoad, [&](const Candidate& candidate) {
+      // A move to a distant site takes most of the second of P5, so the first ones must suffice.
+      const bool is_only_round = round.is_overloaded && candidate.rtt > kMaxEvacuationWait;
+      return !candidate.is_in_site &&
+             (round.is_evacuating ||
+              load > (is_only_round ? kMaxReturnLoad / meter_.get_excess_demand() : kFullLoad));
+    });
+  }
+}
+
+// No call that remains fits anywhere within kMaxAcceptedLoad.
+void LoadTable::level_site(Round& round) {
+  for (const CallWork& call : round.calls) {
+    if (compute_load(round.now) <= kRelievedLoad) break;
+    if (!can_offer(round, call)) continue;
+    offer_call(round, call, kNoRelay, kMaxUrgentLoad,
+               [](const Candidate& candidate) { return candidate.is_in_site; });
   }
 }
 
 bool LoadTable::can_offer(const Round& round, const CallWork& call) const {
   return !round.is_complete() && (!call.is_pinned || round.is_evacuating) &&
-         std::ranges::find(transfers_, call.call, &Transfer::call) == transfers_.end();
+         std::ranges::none_of(transfers_, [&](const Transfer& transfer) {
+           return transfer.call == call.call && !(transfer.is_refused && round.is_overloaded);
+         });
 }
 
 void LoadTable::offer_call(Round& round, const CallWork& call, RelayId home_relay, double max_load,
@@ -241,10 +279,14 @@ void LoadTable::offer_call(Round& round, const CallWork& call, RelayId home_rela
   const Candidate* target = nullptr;
   std::pair<Duration, double> best_rank;
   for (const Candidate& candidate : round.candidates) {
-    if (!is_allowed(candidate)) continue;
+    const auto has_refused = [&](const Transfer& transfer) {
+      return transfer.call == call.call && transfer.move.target == candidate.relay;
+    };
+    if (!is_allowed(candidate) || std::ranges::any_of(transfers_, has_refused)) continue;
     const bool is_one_site = candidate.is_in_site || home_relay != kNoRelay;
-    // A handshake prolongs an evacuation's gap by a round trip.
-    const int round_trip_count = round.is_evacuating && candidate.relay != call.backup ? 2 : 1;
+    // A handshake prolongs the video's gap by a round trip.
+    const int round_trip_count =
+        (round.is_evacuating || round.is_overloaded) && candidate.relay != call.backup ? 2 : 1;
     const std::pair rank{is_one_site ? 0ns : round_trip_count * candidate.rtt,
                          compute_neighbor_load(candidate.relay)};
     if (rank.second + target_load <= max_load && (target == nullptr || rank < best_rank)) {
@@ -253,11 +295,28 @@ void LoadTable::offer_call(Round& round, const CallWork& call, RelayId home_rela
     }
   }
   if (target == nullptr) return;
-  transfers_.push_back({round.now, call.call, {target->relay, home_relay}, load, target_load});
-  round.offers.push_back({target->relay, call.call, target_load});
+  transfers_.push_back({round.now,
+                        call.call,
+                        {target->relay, home_relay},
+                        load,
+                        target_load,
+                        round.now + target->rtt + kMaxEvacuationWait});
+  round.offers.push_back(
+      {target->relay, call.call, target_load, round.is_urgent && target->is_in_site});
   // The input delay keeps growing while the offer is on its way.
-  if (round.is_evacuating && target->rtt + 2 * round.input_delay > kMaxEvacuationWait) {
+  if (round.is_evacuating ? target->rtt + 2 * round.input_delay > kMaxEvacuationWait
+                          : round.is_overloaded && target->rtt > kMaxEvacuationWait) {
     start_move(round.now, transfers_.back());
+  }
+}
+
+void LoadTable::cancel_unanswered_offers(TimePoint now, Duration input_delay) {
+  for (Transfer& transfer : transfers_) {
+    if (transfer.is_started || transfer.is_refused || now - input_delay < transfer.answer_deadline)
+      continue;
+    neighbor_loads_.erase(transfer.move.target);
+    transfer.load = transfer.target_load = 0;
+    transfer.is_refused = true;
   }
 }
 
@@ -267,16 +326,24 @@ void LoadTable::start_move(TimePoint now, Transfer& transfer) {
   ++move_count_;
 }
 
-bool LoadTable::accept_offer(TimePoint now, CallId call, double call_load) {
+bool LoadTable::accept_offer(TimePoint now, CallId call, double call_load, bool is_urgent) {
   const std::lock_guard lock(mutex_);
   remove_expired_transfers(now);
   // The arriving members would be told to follow the leaving ones.
   const bool is_leaving = std::ranges::any_of(transfers_, [&](const Transfer& transfer) {
     return transfer.call == call && transfer.move.target != kNoRelay;
   });
+  is_urgent &= accepts_urgent_offers_;
+  // The failure that has saturated the neighbor has probably just added calls here too.
+  const double load =
+      is_urgent
+          ? compute_load(now) + std::max(meter_.get_recent_utilization() - meter_.get_load(), 0.0)
+          : compute_load(now);
   if (is_leaving || now < std::max({refusal_end_, evacuation_end_, recovery_end_}) ||
-      now < meter_.get_slow_time() + kSettleTime || meter_.get_recent_utilization() > kFullLoad ||
-      std::max(meter_.get_load(), compute_load(now)) + call_load > kMaxAcceptedLoad) {
+      now < meter_.get_slow_time() + kSettleTime ||
+      (!is_urgent && meter_.get_recent_utilization() > kFullLoad) ||
+      std::max(meter_.get_load(), load) + call_load >
+          (is_urgent ? kMaxUrgentLoad : kMaxAcceptedLoad)) {
     return false;
   }
   transfers_.push_back({now, call, {}, call_load});
@@ -286,7 +353,8 @@ bool LoadTable::accept_offer(TimePoint now, CallId call, double call_load) {
 void LoadTable::handle_answer(TimePoint now, RelayId neighbor, CallId call, bool is_accepted) {
   const std::lock_guard lock(mutex_);
   const auto transfer = std::ranges::find_if(transfers_, [&](const Transfer& entry) {
-    return entry.call == call && entry.move.target == neighbor && !entry.is_accepted;
+    return entry.call == call && entry.move.target == neighbor && !entry.is_accepted &&
+           !entry.is_refused;
   });
   if (transfer == transfers_.end()) return;
   if (!is_accepted) {
@@ -307,6 +375,12 @@ RelayId LoadTable::find_move_target(TimePoint now, CallId call) const {
            now < entry.time + kSettleTime;
   });
   return transfer != transfers_.end() ? transfer->move.target : kNoRelay;
+}
+
+bool LoadTable::is_offering_calls() const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(
+      transfers_, [](const Transfer& transfer) { return transfer.move.target != kNoRelay; });
 }
 
 LoadTable::Moves LoadTable::list_recent_moves() const {

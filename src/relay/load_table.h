@@ -61,6 +61,8 @@ class LoadTable {
     RelayId target = kNoRelay;
     CallId call{};
     double call_load = 0;
+    // See wire::Placement.
+    bool is_urgent = false;
   };
 
   struct Move {
@@ -95,11 +97,13 @@ class LoadTable {
                                    std::vector<CallWork> calls,
                                    std::span<const Candidate> candidates);
   // Reserves capacity for a neighbor's call and returns true, or refuses it.
-  bool accept_offer(TimePoint now, CallId call, double call_load);
+  bool accept_offer(TimePoint now, CallId call, double call_load, bool is_urgent = false);
   void handle_answer(TimePoint now, RelayId neighbor, CallId call, bool is_accepted);
 
   // Returns the relay to which all of `call` has just begun to move, or kNoRelay.
   RelayId find_move_target(TimePoint now, CallId call) const;
+  // Whether calls were offered in about the last second, so that the load is likely to fall.
+  bool is_offering_calls() const;
   // The moves that began in about the last second.
   Moves list_recent_moves() const;
   // Changes whenever a move begins.
@@ -115,6 +119,8 @@ class LoadTable {
     // The call's load here and at the target.
     double load = 0;
     double target_load = 0;
+    // A neighbor that has not answered by then has failed or is overloaded.
+    TimePoint answer_deadline = kNever;
     bool is_accepted = false;
     bool is_refused = false;
     // The call's members are told to move.
@@ -132,23 +138,28 @@ class LoadTable {
 
   double compute_load(TimePoint now) const;
   double compute_neighbor_load(RelayId neighbor) const;
+  double compute_site_load(TimePoint now, std::span<const Candidate> candidates) const;
   double compute_offer_threshold(TimePoint now, std::span<const Candidate> candidates) const;
   // Returns the work of all cores.
   double update_core_work(TimePoint now, const CoreReport& report, std::span<const CallWork> calls);
   void return_remote_members(Round& round);
   void offer_within_site(Round& round);
   void offer_to_other_sites(Round& round);
+  void level_site(Round& round);
   bool can_offer(const Round& round, const CallWork& call) const;
   // Offers `call`, or its members from `home_relay`, to the nearest and then least loaded candidate
   // that satisfies `is_allowed` and stays within `max_load`, if there is one.
   void offer_call(Round& round, const CallWork& call, RelayId home_relay, double max_load,
                   const auto& is_allowed);
+  void cancel_unanswered_offers(TimePoint now, Duration input_delay);
   void start_move(TimePoint now, Transfer& transfer);
   void remove_expired_transfers(TimePoint now);
 
   mutable std::mutex mutex_;
   LoadMeter meter_;
   bool is_draining_ = false;
+  // False from an overload until the load is low again, so that full relays do not exchange calls.
+  bool accepts_urgent_offers_ = true;
   absl::flat_hash_map<RelayId, double> neighbor_loads_;
   std::vector<CoreWork> cores_;
   std::vector<Transfer> transfers_;

@@ -25,11 +25,14 @@ void RelayCore::offer_calls(TimePoint now) {
   const double demand_ratio = static_cast<double>(std::exchange(offered_work_, 0) + 1) /
                               static_cast<double>(std::exchange(forwarded_work_, 0) + 1);
   reported_work_ = 0;
+  demand_ = utilization_ * demand_ratio;
   const double load = load_table_->get_load(now);
   // Clients would wait for a busy relay to move its calls, and avoid it for a minute.
   if (!load_table_->is_recovering(now)) attachments_.set_load_percent(std::lround(100 * load));
-  const bool is_behind = scheduler_.is_congested() ||
-                         input_delay_ + scheduler_.get_delay(now) >= RunScheduler::kDeadline;
+  // A busy relay needs seconds to work off a backlog, so it cannot wait for a burst to end.
+  const bool is_behind =
+      scheduler_.is_congested() || input_delay_ + scheduler_.get_delay(now) >=
+                                       RunScheduler::kDeadline / (attachments_.is_busy() ? 2 : 1);
   if (!is_behind && !load_table_->has_excess_load(now) && now < call_check_time_) return;
   call_check_time_ = now + kCallCheckInterval;
 
@@ -39,10 +42,13 @@ void RelayCore::offer_calls(TimePoint now) {
   for (LoadTable::CallWork& call : calls) {
     if (call.home_relay != kNoRelay) call.home_site = topology_->find_site(call.home_relay);
   }
-  for (const auto& [target, call, call_load] :
+  for (const auto& [target, call, call_load, is_urgent] :
        load_table_->select_offers(now, report, std::move(calls), list_candidates())) {
     send_placement(now, target,
-                   {.kind = wire::PlacementKind::kOffer, .call = call, .call_load = call_load});
+                   {.kind = wire::PlacementKind::kOffer,
+                    .call = call,
+                    .call_load = call_load,
+                    .is_urgent = is_urgent});
   }
 }
 
@@ -72,8 +78,9 @@ bool RelayCore::handle_peer_record(TimePoint now, RelayId neighbor, uint8_t type
   if (type != wire::kPlacementRecord || !placement) return false;
   load_table_->set_neighbor_load(neighbor, placement->relay_load);
   if (placement->kind == kOffer) {
-    const bool is_accepted = !neighbors_.is_isolated(now) &&
-                             load_table_->accept_offer(now, placement->call, placement->call_load);
+    const bool is_accepted =
+        !neighbors_.is_isolated(now) &&
+        load_table_->accept_offer(now, placement->call, placement->call_load, placement->is_urgent);
     send_placement(now, neighbor,
                    {.kind = is_accepted ? kAcceptance : kRefusal, .call = placement->call});
   } else if (placement->kind != kLoadReport) {

@@ -83,7 +83,11 @@ void RelayCore::set_load(TimePoint now, const Load& load) {
     scheduler_.invalidate_cutoff();
     for (auto& [neighbor, link] : congested_links_) link.get_scheduler().invalidate_cutoff();
   }
+  if (load_table_->is_offering_calls() && load_table_->get_load(now) < 1)
+    scheduler_.invalidate_cutoff();
   offer_calls(now);
+  // Shedding costs each stream a keyframe, which a nearly full relay has no room for.
+  if (load_table_->is_offering_calls()) scheduler_.await_relief(now);
 }
 
 void RelayCore::handle_timeout(TimePoint now) {

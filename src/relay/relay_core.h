@@ -176,6 +176,8 @@ class RelayCore final : private MediaHandler {
   DropNoticeBuffer drop_notices_;
   // The larger of the thread's and the relay's. It rises at once and falls gradually.
   double utilization_ = 0;
+  // The utilization that forwarding all offered work would cause, at most.
+  double demand_ = 0;
   // Until then, a peer's silence may be due to this thread's late reads.
   TimePoint stall_end_;
   // Packets times receivers, since the last round of offers.

@@ -52,7 +52,7 @@ void RelayCore::shed_for_link(TimePoint now, RelayId neighbor, const PacketRun& 
 }
 
 void RelayCore::forward_waiting_video(TimePoint now) {
-  scheduler_.update_cutoff(now, utilization_ < kReadmissionUtilization,
+  scheduler_.update_cutoff(now, utilization_ < kReadmissionUtilization || demand_ < 1,
                            [&](PacketRun&& run) { shed_for_thread(now, run); });
   while (!scheduler_.is_empty() && round_budget_.has_room()) forward_run(now, scheduler_.pop(now));
   round_budget_.begin_round(scheduler_.is_congested() ||

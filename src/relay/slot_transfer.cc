@@ -15,6 +15,9 @@ void RelayCore::transfer_slots(TimePoint now, const SlotSet& slots, RelayCore& t
            [&](const PacketRun& waiting) { return is_moved(waiting.header.call); })) {
     target.schedule_run(now, std::move(run));
   }
+  // The waiting video has just lost competitors. Each shed stream would need a keyframe.
+  scheduler_.await_relief(now);
+  scheduler_.invalidate_cutoff();
   if (!target.has_live_tracks(now)) target.hold_policy_ = hold_policy_;
   target.start_time_ = std::min(target.start_time_, start_time_);
   target.last_media_time_ = std::max(target.last_media_time_, last_media_time_);

@@ -1,6 +1,7 @@
 #include "relay/uplink_policer.h"
 
 #include <bit>
+#include <cmath>
 
 namespace listcast::relay {
 namespace {
@@ -68,16 +69,26 @@ void UplinkPolicer::decay_weights() {
   for (ClassState& state : classes_) {
     state.weight = std::min(state.weight, compute_weight(state.copy_count + state.copy_count / 4,
                                                          state.averaged_seconds));
-    state.copy_count -= (state.copy_count + kDecayDivisor - 1) / kDecayDivisor;
+    decay_count(state.copy_count);
     state.averaged_seconds = state.copy_count == 0 ? 0 : state.averaged_seconds;
     state.averaged_seconds += (kAveragingSeconds - state.averaged_seconds) / kDecayDivisor;
   }
 }
 
-double UplinkPolicer::get_copy_rate() const {
-  double copy_count = 0;
+uint32_t UplinkPolicer::get_copy_count() const {
+  uint32_t copy_count = 0;
   for (const ClassState& state : classes_) copy_count += state.copy_count;
-  return copy_count / kAveragingSeconds;
+  return copy_count;
+}
+
+void UplinkPolicer::decay_count(uint32_t& count) {
+  count -= (count + kDecayDivisor - 1) / kDecayDivisor;
+}
+
+// The first packets are a keyframe or a replay, so a very young count would overstate the rate.
+double UplinkPolicer::compute_rate(uint32_t count, Duration age) {
+  const double seconds = to_seconds(age + kDecayInterval / 2);
+  return count / (kAveragingSeconds * -std::expm1(-seconds / kAveragingSeconds));
 }
 
 }  // namespace listcast::relay

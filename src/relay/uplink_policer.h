@@ -21,8 +21,11 @@ class UplinkPolicer {
   bool admit_padding(TimePoint now, size_t size);
   void decay_weights();
 
-  // The copies per second that the attachment has requested in the last few seconds.
-  double get_copy_rate() const;
+  // The copies that the attachment has requested, decayed by decay_count.
+  uint32_t get_copy_count() const;
+  static void decay_count(uint32_t& count);
+  // Returns the rate of a decayed `count` that began `age` ago.
+  static double compute_rate(uint32_t count, Duration age);
 
  private:
   struct ClassState {

@@ -240,14 +240,15 @@ Bytes encode_placement(const Placement& placement) {
     return static_cast<uint16_t>(std::lround(std::clamp(load, 0.0, 1.0) * kLoadScale));
   };
   return encode_values(placement.kind, encode_load(placement.relay_load), placement.call,
-                       encode_load(placement.call_load));
+                       encode_load(placement.call_load), uint8_t{placement.is_urgent});
 }
 
 std::optional<Placement> parse_placement(ByteView record) {
   ByteReader reader(record);
-  const Placement placement{reader.read<PlacementKind>(), reader.read<uint16_t>() / kLoadScale,
-                            reader.read<CallId>(), reader.read<uint16_t>() / kLoadScale};
+  Placement placement{reader.read<PlacementKind>(), reader.read<uint16_t>() / kLoadScale,
+                      reader.read<CallId>(), reader.read<uint16_t>() / kLoadScale};
   if (!reader.is_valid() || placement.kind > PlacementKind::kRefusal) return std::nullopt;
+  placement.is_urgent = reader.get_remaining_size() > 0 && reader.read<uint8_t>() != 0;
   return placement;
 }
 

@@ -238,6 +238,9 @@ struct Placement {
   double relay_load = 0;
   CallId call{};
   double call_load = 0;
+  // In an offer: the sender is about to shed video, so the receiver should use all its capacity.
+  // Release 0.5.0 ignores it.
+  bool is_urgent = false;
 };
 
 Bytes encode_placement(const Placement& placement);

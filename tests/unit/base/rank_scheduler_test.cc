@@ -123,6 +123,22 @@ TEST_F(RankSchedulerTest, ShedsNothingDuringPeriodicSimultaneousKeyframes) {
   }
 }
 
+TEST_F(RankSchedulerTest, BacklogThatAwaitsReliefIsShedOnlyBeforeItExpires) {
+  const auto apply_load_with_relief = [&](double load, Duration duration) {
+    int change_count = 0;
+    for (; duration > 0ms; duration -= 100ms) {
+      scheduler.await_relief(now);
+      change_count += apply_load(load, 100ms).change_count;
+    }
+    return change_count;
+  };
+  EXPECT_EQ(apply_load_with_relief(1.25, 1200ms), 0);
+  EXPECT_EQ(apply_load_with_relief(0.9, 3s), 0);
+  ASSERT_TRUE(scheduler.is_empty());
+  apply_load_with_relief(1.25, 3s);
+  EXPECT_TRUE(scheduler.is_shedding());
+}
+
 TEST_F(RankSchedulerTest, ServesEveryStreamTwoSecondsAfterAPause) {
   for (const Duration pause : {150ms, 300ms, 600ms, 2000ms}) {
     SCOPED_TRACE(pause / 1ms);

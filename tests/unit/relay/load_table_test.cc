@@ -111,7 +111,8 @@ class ClusterModel {
     const LoadTable::CoreReport report{this, is_congested ? std::optional(demand) : std::nullopt};
     for (const auto& offer : table.select_offers(now_, report, calls, candidates)) {
       LoadTable& target = tables_[to_integer(offer.target) - 1];
-      const bool is_accepted = target.accept_offer(now_, offer.call, offer.call_load);
+      const bool is_accepted =
+          target.accept_offer(now_, offer.call, offer.call_load, offer.is_urgent);
       table.set_neighbor_load(offer.target, target.get_advertised_load(now_));
       table.handle_answer(now_, offer.target, offer.call, is_accepted);
       if (!is_accepted) continue;
@@ -179,6 +180,17 @@ TEST_P(LoadTableTest, FullSiteSpillsIntoTheNearestOneAndGetsItsCallsBack) {
   model.end_most_calls();
   model.run_for(10s);
   EXPECT_EQ(model.get_load(2) + model.get_load(3), 0);
+}
+
+TEST_P(LoadTableTest, NearlyFullSiteSharesTheCallsOfAFailedRelay) {
+  ClusterModel model(1, 5, GetParam());
+  for (size_t relay = 0; relay < 5; ++relay) model.add_calls(relay, 0.84);
+  model.run_for(5s);
+  model.add_calls(0, 0.3);
+  model.run_for(1s);
+  EXPECT_LT(model.get_max_load(), 1.03);
+  model.run_for(60s);
+  EXPECT_LT(model.get_max_load(), 1);
 }
 
 TEST_P(LoadTableTest, CappedRelayEvacuatesAtOnceAndGetsNoCallBack) {
@@ -276,6 +288,43 @@ TEST(LoadTableEvacuationTest, RelayThatShedsKeepsOfferingButDoesNotEvacuate) {
                   .select_offers(now, {this, 1.1}, {{CallId{1}, 1, /*is_pinned=*/true}},
                                  {{{RelayId{2}, true}}})
                   .empty());
+}
+
+// A saturated relay with six calls of equal work, whose neighbors 2 and 3 are idle.
+class LoadTableOverloadTest : public ::testing::Test {
+ protected:
+  LoadTableOverloadTest() {
+    for (int index = 0; index < 20; ++index) table.set_utilization(now += 100ms, 0.8, 800);
+    table.set_utilization(now += 100ms, 1, 1200);
+    table.set_neighbor_load(RelayId{2}, 0);
+    table.set_neighbor_load(RelayId{3}, 0.1);
+    for (int index = 1; index <= 6; ++index) calls.push_back({CallId(index), 1});
+  }
+
+  LoadTable table;
+  TimePoint now{100s};
+  std::vector<LoadTable::CallWork> calls;
+};
+
+TEST_F(LoadTableOverloadTest, CallGoesToAnotherNeighborIfTheFirstDoesNotAnswer) {
+  const std::vector<LoadTable::Candidate> candidates{{RelayId{2}, true}, {RelayId{3}, true}};
+  const auto first = table.select_offers(now, {this, 1.05}, calls, {{candidates[0]}});
+  ASSERT_FALSE(first.empty());
+  const auto second = table.select_offers(now + 200ms, {this, 1.05}, calls, candidates);
+  ASSERT_FALSE(second.empty());
+  EXPECT_EQ(second[0].target, RelayId{3});
+  EXPECT_EQ(second[0].call, first[0].call);
+  table.handle_answer(now + 210ms, RelayId{2}, first[0].call, /*is_accepted=*/true);
+  EXPECT_EQ(table.find_move_target(now + 210ms, first[0].call), kNoRelay);
+}
+
+TEST_F(LoadTableOverloadTest, EnoughCallsLeaveForADistantSiteAtOnce) {
+  table.set_neighbor_load(RelayId{4}, 0);
+  table.select_offers(now, {this, 4}, calls,
+                      {{{RelayId{2}, false, 300ms, 1},
+                        {RelayId{3}, false, 300ms, 1},
+                        {RelayId{4}, false, 300ms, 1}}});
+  EXPECT_EQ(table.list_recent_moves().size(), 5) << "one call of six fits";
 }
 
 TEST(LoadTableStallTest, RelayAcceptsNoCallUntilItHasRecovered) {

@@ -108,6 +108,10 @@ TEST(ControlRecordTest, RoundTrips) {
   EXPECT_EQ(std::tie(offer.kind, offer.relay_load, offer.call),
             std::tuple(PlacementKind::kOffer, 1.0, CallId{9}));
   EXPECT_NEAR(offer.call_load, 0.001, 1e-5);
+  Bytes urgent_offer = encode_placement({.kind = PlacementKind::kOffer, .is_urgent = true});
+  EXPECT_TRUE(parse_placement(urgent_offer).value().is_urgent);
+  urgent_offer.pop_back();
+  EXPECT_FALSE(parse_placement(urgent_offer).value().is_urgent) << "as release 0.5.0 sends it";
   const auto control = parse_downlink_control(encode_downlink_control({4000, 9000, 100})).value();
   EXPECT_EQ(
       std::tuple(control.pacing_rate_kbps, control.probe_rate_kbps, control.probe_duration_ms),
