@@ -62,6 +62,7 @@ class Platform {
  public:
   virtual ~Platform() = default;
 
+  virtual bool has_real_time() const { return false; }
   virtual TimePoint read_clock() const = 0;
   virtual WallTime read_wall_clock() const = 0;
   virtual void sleep_until(TimePoint time) = 0;

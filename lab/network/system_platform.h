@@ -7,6 +7,7 @@ namespace listcast::lab {
 // The kernel's clocks, sockets and threads.
 class SystemPlatform final : public Platform {
  public:
+  bool has_real_time() const override { return true; }
   TimePoint read_clock() const override;
   WallTime read_wall_clock() const override;
   void sleep_until(TimePoint time) override { std::this_thread::sleep_until(time); }

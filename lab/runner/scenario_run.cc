@@ -148,7 +148,7 @@ ScenarioRun::ScenarioRun(const Scenario& scenario, const RunOptions& options, Ba
     threads[i]->pin_thread(cpu_plan_.emulator_cpus[i]);
   }
   if (scenario.phases.empty()) return;
-  usage_sampler_.emplace(layout_, *nodes_, proxy_, events_);
+  usage_sampler_.emplace(platform_, layout_, *nodes_, proxy_, events_);
   readiness_poller_.emplace(platform_, layout_, *nodes_, node_start_time_);
 }
 

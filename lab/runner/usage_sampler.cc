@@ -6,7 +6,6 @@
 #include <fstream>
 #include <sstream>
 
-#include "io/clock.h"
 #include "io/process_resources.h"
 #include "lab/nodes/process_cpu.h"
 
@@ -87,15 +86,15 @@ ProcessLoad read_process_totals(pid_t pid) {
 
 }  // namespace
 
-UsageSampler::UsageSampler(const ClusterLayout& layout, const Cluster& cluster,
+UsageSampler::UsageSampler(const Platform& platform, const ClusterLayout& layout, const Cluster& cluster,
                            const NodeProxy& proxy, EventRecorder& events)
-    : layout_(layout),
+    : platform_(platform), layout_(layout),
       proxy_(proxy),
       machine_(layout.machines.own_index),
       machine_role_(get_machine_role(layout)),
       interface_(find_own_interface(layout.machines)),
       events_(events),
-      sample_time_(io::read_clock()),
+      sample_time_(platform_.read_clock()),
       machine_totals_(read_machine_totals(interface_)),
       processes_{{"lab", nullptr, read_process_totals(getpid())}} {
   for (EndpointIndex index = 0; index < layout.nodes.size(); ++index) {
@@ -106,13 +105,14 @@ UsageSampler::UsageSampler(const ClusterLayout& layout, const Cluster& cluster,
 }
 
 void UsageSampler::take_due_sample() {
-  const TimePoint now = io::read_clock();
+  const TimePoint now = platform_.read_clock();
   if (now < sample_time_ + 1s) return;
   const int64_t time_ns = to_event_time(now);
   const int64_t from_ns = to_event_time(std::exchange(sample_time_, now));
+  record_link_loads(from_ns, time_ns);
+  if (!platform_.has_real_time()) return;
   record_machine_load(from_ns, time_ns);
   record_process_loads(from_ns, time_ns);
-  record_link_loads(from_ns, time_ns);
 }
 
 void UsageSampler::record_machine_load(int64_t from_ns, int64_t time_ns) {

@@ -11,7 +11,7 @@ namespace listcast::lab {
 // Records the kernel's counters of this machine and of the run's processes in the history.
 class UsageSampler {
  public:
-  UsageSampler(const ClusterLayout& layout, const Cluster& cluster, const NodeProxy& proxy,
+  UsageSampler(const Platform& platform, const ClusterLayout& layout, const Cluster& cluster, const NodeProxy& proxy,
                EventRecorder& events);
 
   // Records at most one sample per second.
@@ -37,6 +37,7 @@ class UsageSampler {
   void record_process_loads(int64_t from_ns, int64_t time_ns);
   void record_link_loads(int64_t from_ns, int64_t time_ns);
 
+  const Platform& platform_;
   const ClusterLayout& layout_;
   const NodeProxy& proxy_;
   size_t machine_;
