@@ -86,9 +86,10 @@ ProcessLoad read_process_totals(pid_t pid) {
 
 }  // namespace
 
-UsageSampler::UsageSampler(const Platform& platform, const ClusterLayout& layout, const Cluster& cluster,
-                           const NodeProxy& proxy, EventRecorder& events)
-    : platform_(platform), layout_(layout),
+UsageSampler::UsageSampler(const Platform& platform, const ClusterLayout& layout,
+                           const Cluster& cluster, const NodeProxy& proxy, EventRecorder& events)
+    : platform_(platform),
+      layout_(layout),
       proxy_(proxy),
       machine_(layout.machines.own_index),
       machine_role_(get_machine_role(layout)),

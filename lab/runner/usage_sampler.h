@@ -11,8 +11,8 @@ namespace listcast::lab {
 // Records the kernel's counters of this machine and of the run's processes in the history.
 class UsageSampler {
  public:
-  UsageSampler(const Platform& platform, const ClusterLayout& layout, const Cluster& cluster, const NodeProxy& proxy,
-               EventRecorder& events);
+  UsageSampler(const Platform& platform, const ClusterLayout& layout, const Cluster& cluster,
+               const NodeProxy& proxy, EventRecorder& events);
 
   // Records at most one sample per second.
   void take_due_sample();

@@ -1,6 +1,7 @@
 #include "directory/watch_service.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/assert.h"
 #include "directory/call_record.h"
@@ -50,6 +51,16 @@ membership::proto::Response make_unsolicited_push() {
 
 bool is_behind(const ClientSession& client, uint64_t version) {
   return client.roster_version != 0 && client.roster_version < version;
+}
+
+// A member that resumes on another host abandons its session, which stays open for minutes. This
+// returns whether a session that has connected since the last datagram of `client` has `version`.
+bool has_informed_successor(const ClientSession& client, std::span<ClientSession* const> watchers,
+                            uint64_t version) {
+  return std::ranges::any_of(watchers, [&](const ClientSession* other) {
+    return other->incarnation == client.incarnation && other->roster_version >= version &&
+           other->connected_time > client.link->get_last_receive_time();
+  });
 }
 
 }  // namespace
@@ -114,6 +125,7 @@ void WatchService::confirm_watchers(const ClientSession& client) {
 }
 
 bool WatchService::add_watcher(Call& call, ClientSession& client, const Register* entry) {
+  remove_abandoned_watcher(call, client);
   const size_t own_count =
       std::ranges::count(call.watchers, client.identity_hash, &ClientSession::identity_hash);
   if (!is_within_fair_share(own_count, call.watchers.size(), kMaxWatcherCount, 1)) {
@@ -130,8 +142,20 @@ bool WatchService::add_watcher(Call& call, ClientSession& client, const Register
   return client.is_watching = true;
 }
 
+// A member has at most two watchers: one at the host that it leaves, and one at the next. One that
+// is removed by mistake returns with its next poll.
+void WatchService::remove_abandoned_watcher(Call& call, const ClientSession& successor) {
+  std::vector<ClientSession*> predecessors = call.watchers;
+  std::erase_if(predecessors, [&](const ClientSession* watcher) {
+    return watcher->incarnation != successor.incarnation;
+  });
+  if (predecessors.size() < 2) return;
+  remove_watcher(**std::ranges::min_element(predecessors, {}, &ClientSession::poll_time));
+}
+
 void WatchService::remove_watcher(ClientSession& client) {
-  if (!client.is_watching) return;
+  if (!std::exchange(client.is_watching, false)) return;
+  client.push_time = kNever;
   watchers_.erase(client.id);
   const auto call = calls_.find(client.call_name);
   LISTCAST_ASSERT(call != calls_.end());
@@ -340,6 +364,9 @@ void WatchService::repeat_push(uint64_t client_id) {
   const Register* entry = client.shard->find_register(client.call_name);
   // This goes on until the session ends, because a client that is cut off may poll only rarely.
   if (entry != nullptr && entry->get_committed_version() > client.roster_version) {
+    if (has_informed_successor(client, get_watchers(client.call_name),
+                               entry->get_committed_version()))
+      return;
     push_limiter_.consume(context_.now, 1);
     push_commit(client, *entry->commit, false);
   } else if (client.needs_ticket_keys) {
@@ -352,7 +379,8 @@ void WatchService::repeat_push(uint64_t client_id) {
 
 void WatchService::report_delivery(const Shard& shard, const std::string& call_name, Call& call) {
   const auto is_awaited = [&](const ClientSession* client) {
-    return is_behind(*client, call.unreported_version);
+    return is_behind(*client, call.unreported_version) &&
+           !has_informed_successor(*client, call.watchers, call.unreported_version);
   };
   if (call.unreported_version == 0 || std::ranges::any_of(call.watchers, is_awaited)) return;
   proto::Delivery delivery;

@@ -53,6 +53,7 @@ class WatchService {
 
   // Returns false if the identity has too many watchers.
   bool add_watcher(Call& call, ClientSession& client, const Register* entry);
+  void remove_abandoned_watcher(Call& call, const ClientSession& successor);
   // Stores that the watchers of the client's call have been heard since a restore.
   void confirm_watchers(const ClientSession& client);
   void store_address(const ClientSession& client);

@@ -215,21 +215,13 @@ TEST_F(BackupTest, ResumedSessionRepeatsOnlyARefreshThatIsLost) {
   start_cluster();
   TestClient& alice = join("alice");
   const Backup backup = take_backup();
-  const auto resume_alice = [&]() -> TestClient& {
-    TestClient& client = clients.emplace_back();
-    client.port = &network.bind(clients.size());
-    client.core = std::make_unique<membership::DirectoryClient>(config, *client.port, random);
-    network.connect(*client.port, *client.core);
-    EXPECT_TRUE(client.core->resume(network.now, alice.core->get_credentials()));
-    return client;
-  };
-  TestClient& outdated = resume_alice();
+  TestClient& outdated = resume_member(alice);
   const auth::Grants grants{.can_publish = false};
   refresh_token(alice, make_token("alice", "call", 1h, grants));
   run_for(20s);
   EXPECT_EQ(read_first_grants(), grants);
 
-  resume_alice();
+  resume_member(alice);
   alice.port->is_stopped = outdated.port->is_stopped = true;
   restore_backup(backup, /*keeps_members=*/true);
   run_for(20s);

@@ -222,6 +222,15 @@ TestClient& DirectoryTest::join(const std::string& identity, const std::string& 
   return client;
 }
 
+TestClient& DirectoryTest::resume_member(const TestClient& member) {
+  TestClient& client = clients.emplace_back();
+  client.port = &network.bind(clients.size());
+  client.core = std::make_unique<membership::DirectoryClient>(config, *client.port, random);
+  network.connect(*client.port, *client.core);
+  EXPECT_TRUE(client.core->resume(network.now, member.core->get_credentials()));
+  return client;
+}
+
 void DirectoryTest::leave(TestClient& client) {
   EXPECT_EQ(wait_for_result(client, client.core->leave(network.now)).outcome, Outcome::kSaved);
 }

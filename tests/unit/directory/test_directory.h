@@ -94,6 +94,8 @@ class DirectoryTest : public ::testing::Test {
   TestClient& start_join(const std::string& token, uint64_t clock_id = 0, uint64_t join_order = 0);
   // Expects the join to be saved, and waits until the client watches.
   TestClient& join(const std::string& identity, const std::string& call_name = "call");
+  // Continues the membership of `member` on a new host.
+  TestClient& resume_member(const TestClient& member);
   void leave(TestClient& client);
   // Makes the polls of `witness` report that it has just heard `member`.
   void hear_continuously(TestClient& witness, const TestClient& member);

@@ -39,6 +39,29 @@ TEST_F(WatchTest, MemberConnectsToAnUnwatchedReplicaThatAsksForIt) {
   EXPECT_TRUE(applies_leave_in_time(bob, alice));
 }
 
+TEST_F(WatchTest, MemberThatHasMovedOftenGetsAChangeAndItsAbandonedSessionsGetNoRepetitions) {
+  start_cluster();
+  TestClient& alice = join("alice");
+  TestClient* bob = &join("bob");
+  std::set<SocketAddress> abandoned_addresses;
+  size_t abandoned_datagram_count = 0;
+  should_drop = [&](const Datagram& datagram) {
+    abandoned_datagram_count += abandoned_addresses.contains(datagram.destination);
+    return abandoned_addresses.contains(datagram.source) ||
+           abandoned_addresses.contains(datagram.destination);
+  };
+  for (int move_count = 0; move_count < 100; ++move_count) {
+    abandoned_addresses.insert(bob->port->address);
+    bob = &resume_member(*bob);
+    run_for(500ms);
+  }
+  EXPECT_TRUE(applies_leave_in_time(*bob, alice));
+  run_for(2s);
+  abandoned_datagram_count = 0;
+  run_for(30s);
+  EXPECT_EQ(abandoned_datagram_count, 0);
+}
+
 TEST_F(WatchTest, ReplicaWithoutMajorityDoesNotStandInForASilentOne) {
   start_cluster();
   for (int iteration = 0; iteration < 5; ++iteration) {
