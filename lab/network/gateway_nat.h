@@ -30,10 +30,9 @@ class GatewayNat {
     int descriptor = -1;
     // The other end: a client socket of the gateway, or what an alias stands for.
     SocketAddress target;
-  };
-  struct Mapping : Binding {
     TimePoint use_time;
   };
+  using Mapping = Binding;
   struct Alias : Binding {
     // Absent for an SDK participant, whose home network emulates the whole path.
     std::optional<EndpointIndex> node;
@@ -41,8 +40,8 @@ class GatewayNat {
 
   Alias& add_alias(const SocketAddress& address, const SocketAddress& target,
                    std::optional<EndpointIndex> node);
-  Alias& get_alias(const SocketAddress& remote);
-  Mapping& get_mapping(const SocketAddress& client);
+  Alias& get_alias(TimePoint now, const SocketAddress& remote);
+  Mapping& get_mapping(TimePoint now, const SocketAddress& client);
   void send_datagram(const ReceivedDatagram& received, std::optional<EndpointIndex> remote,
                      bool is_outbound, const Binding& source, const SocketAddress& destination);
 
@@ -58,6 +57,8 @@ class GatewayNat {
   absl::flat_hash_map<SocketAddress, Mapping*> mappings_by_client_;
   absl::node_hash_map<SocketAddress, Alias> aliases_by_address_;
   absl::flat_hash_map<SocketAddress, Alias*> aliases_by_target_;
+  // Those that stand for a peer on a direct path.
+  std::deque<Alias*> peer_aliases_;
 };
 
 }  // namespace listcast::lab
