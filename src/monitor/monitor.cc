@@ -49,6 +49,12 @@ const cluster::RelayNode& get_relay(const Fleet& fleet, const std::string& name)
   return *relay;
 }
 
+const cluster::GatewayNode& get_gateway(const Fleet& fleet, const std::string& name) {
+  const auto* gateway = cluster::find_node(fleet.get_access().config.gateways, name);
+  if (gateway == nullptr) throw admin::HttpError(404, "the cluster has no gateway '" + name + "'");
+  return *gateway;
+}
+
 }  // namespace
 
 Monitor::Monitor(const MonitorOptions& options, cluster::ClusterConfig config,
@@ -117,6 +123,11 @@ void Monitor::add_routes() {
   add_route("/v1/verdicts", std::bind_front(&Monitor::list_verdicts, this));
   add_route("/v1/history", std::bind_front(&Monitor::list_history, this));
   add_route("/v1/relays/(.+)", std::bind_front(&Monitor::get_relay_status, this));
+  add_route("/v1/gateways/(.+)", [this](const HttpRequest& request) {
+    const std::shared_ptr<Fleet> fleet = get_fleet();
+    const cluster::GatewayNode& gateway = get_gateway(*fleet, request.path_parameters.at(0));
+    return fleet->get_access().make_gateway_client(gateway).get_json("/v1/status");
+  });
   add_route("/v1/sites", [this](const HttpRequest&) { return summarize_sites(*get_fleet()); });
   add_route("/v1/health", std::bind_front(&Monitor::get_health, this));
   add_route("/v1/capacity", std::bind_front(&Monitor::get_capacity, this));
@@ -178,6 +189,12 @@ json Monitor::list_verdicts(const HttpRequest& request) const {
   const size_t omitted_count = fleet->count_omitted_verdicts();
   const size_t total_count = verdicts.size() + omitted_count;
   auto& rows = verdicts.get_ref<json::array_t&>();
+  if (request.query.contains("gateway")) {
+    const json name = get_gateway(*fleet, request.get_parameter("gateway")).name;
+    std::erase_if(rows, [&](const json& verdict) {
+      return verdict.at("hop").value("gateway", json()) != name;
+    });
+  }
   if (request.query.contains("relay")) {
     const json name = get_relay(*fleet, request.get_parameter("relay")).name;
     std::erase_if(rows, [&](const json& verdict) {

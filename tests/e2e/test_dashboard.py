@@ -139,6 +139,7 @@ def test_every_view_fits_the_screen(cluster, page, width):
     for route, selector, text in [
         ("", "#matrix", "site-2"),
         ("view=nodes", "#gateway-nodes", "site-2-gateway-0"),
+        ("view=gateway&name=site-1-gateway-0", ".tiles", "open\nfor joins"),
         ("view=calls", "#calls", CALL),
         (STORED_PERIOD, "#history", CALL),
         ("view=relay&name=site-0-relay-0", "#links", "site-1-relay-0"),
@@ -300,6 +301,9 @@ def test_failed_nodes_are_named(make_cluster, page):
     page.wait_for_text("#relays a[href$=site-1-relay-0]", "×")
     wait_until(lambda: page.list_texts("#matrix a.cell:not(.up)") == ["?"])
     page.wait_for_text(".tiles", "64 / 64")
+    page.click_element("#verdicts a[href$=site-1-gateway-0]")
+    page.wait_for_text("h1", "Gateway site-1-gateway-0")
+    wait_until(lambda: page.list_texts("td[data-label=Hop]") == ["gateway site-1-gateway-0"])
 
     cluster.processes[DIRECTORIES[2]].send_signal(signal.SIGSTOP)
     page.wait_for_text("#health", "Joins are refused")

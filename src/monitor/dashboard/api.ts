@@ -141,6 +141,17 @@ export interface RelayStatus {
   drops: Record<string, number>;
 }
 
+export interface GatewayStatus {
+  site: string;
+  ready: boolean;
+  draining: boolean;
+  admits_joins: boolean;
+  problem: string | null;
+  member_count: number;
+  standby_count: number;
+  utilization: number;
+}
+
 export interface Calls {
   calls: { name: string; member_count: number }[];
   next_after?: string;

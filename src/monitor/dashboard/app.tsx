@@ -5,6 +5,7 @@ import { CallList } from "./call_list.js";
 import { CapacityView } from "./capacity.js";
 import { readSubmittedText } from "./elements.js";
 import { HistoryPanel, VerdictPanel } from "./events.js";
+import { GatewayView } from "./gateway.js";
 import { HealthBanner, NodePanels } from "./health.js";
 import { Overview } from "./overview.js";
 import { type Query, SessionContext, useQuery } from "./query.js";
@@ -27,6 +28,7 @@ function selectView(route: Route, healthQuery: Query<Health>): [heading: string,
     case "history": return ["", <HistoryPanel />];
     case "call": return [`Call ${name}`, <CallView name={name} />];
     case "relay": return [`Relay ${name}`, <RelayView name={name} />];
+    case "gateway": return [`Gateway ${name}`, <GatewayView name={name} />];
     case "links": return [`Links from ${from} to ${to}`, <LinkPanel selection={{ from_site: from, to_site: to }} />];
     default: return ["", <Overview healthQuery={healthQuery} />];
   }

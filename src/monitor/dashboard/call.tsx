@@ -6,7 +6,7 @@ import { Badge, Notice, Panel } from "./elements.js";
 import { HistoryPanel } from "./events.js";
 import { formatLoss, formatPercent, formatQuantity, isLossy } from "./format.js";
 import { QueryResult, useQuery } from "./query.js";
-import { RelayLink } from "./route.js";
+import { GatewayLink, RelayLink } from "./route.js";
 
 const getLossClass = (count: TraceHop) => (count.responsive === false || isLossy(count) ? "loss" : "");
 
@@ -60,7 +60,7 @@ function Branches({ flows, index, children }: React.PropsWithChildren<{ flows: F
             {relay?.hop.type === "relay" || relay?.hop.type === "gateway" ? (
               <>
                 <span className={`node relay ${getLossClass(relay)}`}>
-                  {relay.hop.type === "relay" ? <RelayLink name={relay.hop.relay} /> : relay.hop.gateway}
+                  {relay.hop.type === "relay" ? <RelayLink name={relay.hop.relay} /> : <GatewayLink name={relay.hop.gateway} />}
                   <small>{describeCount(relay)}</small>
                 </span>
                 <Branches flows={branchFlows} index={index + 2} />

@@ -5,7 +5,7 @@ import {
 } from "./elements.js";
 import { formatCount, formatDuration, formatLoss, formatPercent, formatQuantity } from "./format.js";
 import { QueryResult, useQuery } from "./query.js";
-import { CallLink, RelayLink, useRoute } from "./route.js";
+import { CallLink, GatewayLink, RelayLink, useRoute } from "./route.js";
 import { Time, TimeRangeForm } from "./time.js";
 
 const MAX_LISTED_CALL_COUNT = 3;
@@ -19,8 +19,11 @@ function HopName({ hop }: { hop: Hop }) {
   if (hop.type === "relay_link") {
     return <>link <RelayLink name={hop.from} /> → <RelayLink name={hop.to} /></>;
   }
-  if (hop.type === "gateway_link") return <>link {hop.from} → {hop.to}</>;
-  const node = "gateway" in hop ? hop.gateway : <RelayLink name={hop.relay} />;
+  if (hop.type === "gateway_link") {
+    const [from, to] = [hop.from, hop.to].map((name) => (name === hop.gateway ? <GatewayLink name={name} /> : <RelayLink name={name} />));
+    return <>link {from} → {to}</>;
+  }
+  const node = "gateway" in hop ? <GatewayLink name={hop.gateway} /> : <RelayLink name={hop.relay} />;
   if (hop.type === "relay" || hop.type === "gateway") return <>{hop.type} {node}</>;
   if (hop.type === "all_relay_links") return <>all links of relay {node}</>;
   const client = <bdi>{hop.identity ?? `member ${hop.member}`}</bdi>;
@@ -108,13 +111,13 @@ export function EventTable({ events, emptyText }: { events: EventRow[]; emptyTex
   return <Table headers={headers} rows={rows} emptyText={emptyText} />;
 }
 
-export const NO_VERDICT_TEXT = "No relay that answers reports loss, delay or silence.";
+export const NO_VERDICT_TEXT = "No node that answers reports loss, delay or silence.";
 
-// The active verdicts of the cluster, or of one relay and its links.
-export function VerdictPanel({ relay }: { relay?: string }) {
-  const query = useQuery<Verdicts>("verdicts", { relay, limit: PAGE_SIZE, offset: useOffset() });
+// The active verdicts of the cluster, or of one relay or gateway and its links.
+export function VerdictPanel({ relay, gateway }: { relay?: string; gateway?: string }) {
+  const query = useQuery<Verdicts>("verdicts", { relay, gateway, limit: PAGE_SIZE, offset: useOffset() });
   return (
-    <Panel title="Verdicts" id="verdicts" subtitle="relays and their links first, then home links">
+    <Panel title="Verdicts" id="verdicts" subtitle="nodes and their links first, then home links">
       <QueryResult query={query}>
         {({ verdicts, matching_count: matchingCount, omitted_count: omittedCount }) => (
           <>

@@ -4,7 +4,7 @@ import { sumValues } from "./collections.js";
 import { Badge, Panel, Table } from "./elements.js";
 import { formatCount, formatQuantity } from "./format.js";
 import { type Query, QueryResult } from "./query.js";
-import { Link, type Route } from "./route.js";
+import { GatewayLink, Link, type Route } from "./route.js";
 import { Time } from "./time.js";
 
 const NODE_NOUNS = { directory: "directory node", gateway: "gateway" };
@@ -113,7 +113,7 @@ export function NodePanels({ query }: { query: Query<Health> }) {
               .sort((first, second) => Number(first.state === "ready") - Number(second.state === "ready"))
               .map(({ name, site, state, detail }) => ({
                 key: name,
-                cells: [<Badge state={state} />, name, site, detail],
+                cells: [<Badge state={state} />, kind === "gateway" ? <GatewayLink name={name} /> : name, site, detail],
               }))}
           />
         )}

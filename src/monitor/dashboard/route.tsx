@@ -29,6 +29,10 @@ export function RelayLink({ name }: { name: string }) {
   return <Link to={{ view: "relay", name }}>{name}</Link>;
 }
 
+export function GatewayLink({ name }: { name: string }) {
+  return <Link to={{ view: "gateway", name }}>{name}</Link>;
+}
+
 // <bdi> keeps a name's direction marks from reordering the text around it.
 export function CallLink({ name }: { name: string }) {
   return <Link to={{ view: "call", name }} title={name}><bdi>{name}</bdi></Link>;
