@@ -42,6 +42,7 @@ def test_trial_delivers_verified_audio_and_video(forwarder: str, tmp_path: Path)
     arguments = f"trial --forwarder {forwarder} --call-sizes {MEMBER_COUNT} --calls 1 --duration 3"
     result = run_benchmark(arguments, tmp_path)
     assert result["participant_count"] == MEMBER_COUNT
+    assert result["variable_frames"] == (forwarder != "listcast")
     assert result["invalid_count"] == 0
     assert result["audio_loss_percent"] < 50
     assert result["delivered_pps"] > AUDIO_PACKETS_PER_SECOND
