@@ -32,6 +32,10 @@ TimePoint ClientCore::get_next_deadline() const {
   return implementation_->get_next_deadline();
 }
 
+void ClientCore::add_to_working_set(WorkingSet& set) const {
+  implementation_->add_to_working_set(set);
+}
+
 std::optional<Event> ClientCore::poll_event() {
   return implementation_->poll_event();
 }

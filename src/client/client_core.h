@@ -26,6 +26,10 @@ namespace listcast::topology {
 class Topology;
 }
 
+namespace listcast {
+class WorkingSet;
+}
+
 namespace listcast::client {
 
 class SharedPort;
@@ -227,6 +231,8 @@ class ClientCore {
   bool is_primary_isolated() const;
   ClientStatistics get_statistics() const;
   std::vector<LocalStream> list_local_streams(TimePoint now) const;
+  // Adds the memory that sending and receiving media uses.
+  void add_to_working_set(WorkingSet& set) const;
 
  private:
   class Implementation;

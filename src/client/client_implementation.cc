@@ -84,6 +84,14 @@ TimePoint ClientCore::Implementation::get_next_deadline() const {
                    options_.shared_port ? kNever : session->get_transport().get_next_deadline()});
 }
 
+void ClientCore::Implementation::add_to_working_set(WorkingSet& set) const {
+  if (current_ == nullptr) return;
+  set.add_object(*this);
+  set.add_elements(settings.tracks.get_entries());
+  set.add_members(current_->media_session, current_->join_filter);
+  current_->media_session->add_to_working_set(set);
+}
+
 MediaSession* ClientCore::Implementation::find_running_session() const {
   const Membership* membership = current_ ? current_ : lingering_;
   return membership ? membership->media_session.get() : nullptr;

@@ -20,6 +20,7 @@ class ClientCore::Implementation final : private SharedPort::Client {
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const;
   std::optional<Event> poll_event();
+  void add_to_working_set(WorkingSet& set) const;
 
   RequestId join(TimePoint now);
   std::string export_state() const;

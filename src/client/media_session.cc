@@ -279,6 +279,15 @@ TimePoint MediaSession::get_next_deadline() const {
                    control_.get_next_deadline()});
 }
 
+void MediaSession::add_to_working_set(WorkingSet& set) const {
+  set.add_object(*this);
+  sender_.add_to_working_set(set);
+  receiver_.add_to_working_set(set);
+  if (router_.has_only_local_peers()) return;
+  set.add_object(*transport_);
+  if (const link::Session* session = attachments_.get_primary_session()) set.add_object(*session);
+}
+
 void MediaSession::fill_statistics(ClientStatistics& statistics) const {
   statistics.failover_count += get_failover_count();
   statistics.uplink_estimate_bps = rate_controller_.get_uplink_capacity();

@@ -138,6 +138,7 @@ class MediaSession final : private TransportMember, private link::EndpointHandle
   uint64_t get_failover_count() const {
     return member_ ? attachments_.get_failover_count() - initial_failover_count_ : 0;
   }
+  void add_to_working_set(WorkingSet& set) const;
 
  private:
   // A control record of a local member.

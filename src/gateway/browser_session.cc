@@ -23,6 +23,8 @@ constexpr size_t kMaxCancellationCount = 256;
 // Far below the size at which the WebSocket closes.
 constexpr size_t kMaxBacklogBytes = http::kMaxWebSocketQueueBytes / 16;
 constexpr double kMaxMessageBurst = 200;
+// A new stream has cache misses for at most this long.
+constexpr Duration kWorkingSetInterval = 1s;
 // Of a join that waits for admission.
 constexpr Duration kPollInterval = 1ms;
 
@@ -273,7 +275,7 @@ TimePoint BrowserSession::handle_timeout(TimePoint now) {
     if (second_connection_ && state_ != State::kClosed) uplink_.handle_timeout(now);
   });
   // Only here can the client be destroyed, and with it the LocalCall that passes on its input.
-  if (has_failed_) client_.reset();
+  if (has_failed_) destroy_client();
   if (state_ == State::kClosed && !client_) {
     handle_finished_();
     return kNever;
@@ -312,9 +314,26 @@ void BrowserSession::handle_tick() {
                                      now_ - std::max(message_time_, receive_time) >=
                                          kPresenceTimeout);
   }
+  if (client_ && now_ >= working_set_time_) update_working_set();
   const bool is_polling = (state_ == State::kQueued && now_ < admission_deadline_) ||
                           (state_ != State::kClosed && signaling_->has_requests());
   tick_time_ = is_polling ? now_ + kPollInterval : heartbeat_time_;
+}
+
+void BrowserSession::update_working_set() {
+  working_set_time_ = now_ + kWorkingSetInterval;
+  WorkingSet& set = client_->reset_working_set();
+  set.add_members(*this, media_);
+  set.add_members(second_connection_, probe_);
+  set.add_object(*signaling_);
+  media_.add_to_working_set(set);
+  if (second_connection_) second_connection_->add_to_working_set(set);
+}
+
+void BrowserSession::destroy_client() {
+  media_.get_ice_session().set_input_queue(nullptr);
+  uplink_.get_ice_session().set_input_queue(nullptr);
+  client_.reset();
 }
 
 void BrowserSession::check_timeouts() {
@@ -365,7 +384,7 @@ void BrowserSession::release_client() {
   const Duration timeout = is_retried ? kLeaveTimeout : kReleaseTimeout;
   if ((is_leaving || is_lingering) && now_ - state_time_ < timeout) return;
   core.suspend(now_);
-  client_.reset();
+  destroy_client();
 }
 
 }  // namespace listcast::gateway

@@ -133,8 +133,10 @@ class BrowserSession final : MediaConnection::Handler,
   TimePoint handle_timeout(TimePoint now);
   // Does what no packet waits for.
   void handle_tick();
+  void update_working_set();
   void check_timeouts();
   void release_client();
+  void destroy_client();
 
   CoreResources& resources_;
   const std::unique_ptr<SignalingSession> signaling_;
@@ -158,6 +160,7 @@ class BrowserSession final : MediaConnection::Handler,
   // Of the browser's last signaling message.
   TimePoint message_time_;
   TimePoint heartbeat_time_;
+  TimePoint working_set_time_;
   TokenBucket message_budget_;
   UplinkLimiter uplink_limiter_;
   // Of the messages before the proof of a membership.

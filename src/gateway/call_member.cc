@@ -150,6 +150,15 @@ TimePoint CallMember::get_next_deadline() const {
                    core_.get_next_deadline()});
 }
 
+void CallMember::add_to_working_set(WorkingSet& set) const {
+  set.add_members(*this, desired_state_);
+  set.add_members(video_preferences_, reported_events_);
+  remote_tracks_.add_to_working_set(set);
+  speaker_detector_.add_to_working_set(set);
+  quality_meter_.add_to_working_set(set);
+  core_.add_to_working_set(set);
+}
+
 void CallMember::exchange_browser_data() {
   std::vector<BrowserExchange::Delivery> deliveries;
   has_changes_ |= exchange_.exchange_data(now_, deliveries);

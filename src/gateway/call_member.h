@@ -60,6 +60,7 @@ class CallMember final : private Listener, private VideoScheduler::Receiver {
 
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const;
+  void add_to_working_set(WorkingSet& set) const;
 
  private:
   void on_request_completed(const RequestResult& result) override;

@@ -82,9 +82,8 @@ bool IceServer::handle_datagram(TimePoint now, TimePoint arrival_time, const Ice
     return false;
   }
   Session& session = *entry->second;
-  const std::shared_ptr<InputQueue> queue = session.input_queue_.lock();
-  if (queue && !webrtc::is_dtls(datagram)) {
-    queue->add_datagram(arrival_time, route, datagram);
+  if (session.input_queue_ != nullptr && !webrtc::is_dtls(datagram)) {
+    session.input_queue_->add_datagram(arrival_time, route, datagram);
   } else {
     session.handle_datagram(now, arrival_time, route, datagram);
   }

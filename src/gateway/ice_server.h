@@ -36,8 +36,8 @@ class IceServer {
     TimePoint get_receive_time() const { return receive_time_; }
     bool has_route() const { return selected_route_.has_value(); }
     SocketAddress get_address() const { return selected_route_.value_or(IceRoute{}).address; }
-    // Its media passes through `queue` while that exists.
-    void set_input_queue(std::weak_ptr<InputQueue> queue) { input_queue_ = std::move(queue); }
+    // Its media passes through `queue` unless that is null.
+    void set_input_queue(InputQueue* queue) { input_queue_ = queue; }
     // Uses the route on which the browser sends.
     void send_batch(ByteView batch, size_t datagram_size);
 
@@ -52,7 +52,7 @@ class IceServer {
 
     IceServer& server_;
     Handler& handler_;
-    std::weak_ptr<InputQueue> input_queue_;
+    InputQueue* input_queue_ = nullptr;
     const std::string username_fragment_;
     const std::string password_;
     std::vector<IceRoute> routes_;  // In the order of their last checks
@@ -68,7 +68,7 @@ class IceServer {
   // Returns whether the datagram belongs to a session.
   bool handle_datagram(TimePoint now, TimePoint arrival_time, const IceRoute& route,
                        ByteView datagram);
-  // An InputQueue::Handler.
+  // For a datagram of an InputQueue.
   void handle_held_datagram(TimePoint now, TimePoint arrival_time, const IceRoute& route,
                             ByteView datagram);
 

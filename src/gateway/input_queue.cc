@@ -39,7 +39,7 @@ void InputQueue::add_datagram(TimePoint arrival_time, const IceRoute& route, Byt
 }
 
 TimePoint InputQueue::handle_timeout(TimePoint now) {
-  datagrams_.visit_datagrams(std::bind_front(std::cref(handle_datagram_), now));
+  handle_datagrams_(now, datagrams_);
   if (datagrams_.get_memory_size() > kMaxRetainedSize) datagrams_ = {};
   datagrams_.clear();
   return kNever;

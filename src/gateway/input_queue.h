@@ -51,13 +51,12 @@ Duration select_hold_duration(const Load& load, bool is_shedding);
 // state is in the cache, and its output forms batches. Sans-I/O.
 class InputQueue {
  public:
-  using Handler = std::function<void(TimePoint now, TimePoint arrival_time, const IceRoute& route,
-                                     ByteView datagram)>;
+  using Handler = std::function<void(TimePoint now, const DatagramList& datagrams)>;
 
-  // Both references outlive the queue. `handle_datagram` must not use or destroy it.
-  InputQueue(TimerQueue& timers, const Duration& hold_duration, Handler handle_datagram)
+  // Both references outlive the queue. `handle_datagrams` must not use or destroy it.
+  InputQueue(TimerQueue& timers, const Duration& hold_duration, Handler handle_datagrams)
       : hold_duration_(hold_duration),
-        handle_datagram_(std::move(handle_datagram)),
+        handle_datagrams_(std::move(handle_datagrams)),
         timer_(timers, std::bind_front(&InputQueue::handle_timeout, this)) {}
 
   // Packets for other gateways and SDK clients form batches at their relays instead.
@@ -72,7 +71,7 @@ class InputQueue {
 
   const Duration& hold_duration_;
   bool has_local_receivers_ = false;
-  const Handler handle_datagram_;
+  const Handler handle_datagrams_;
   DatagramList datagrams_;
   TimerQueue::Timer timer_;
 };

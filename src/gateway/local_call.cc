@@ -32,7 +32,19 @@ void LocalCall::run_port(TimePoint now, Function function) {
     client->timer_.advance_deadline(now, client->core.get_next_deadline());
 }
 
+void LocalCall::prefetch_clients() const {
+  for (const MemberClient* client : clients_) prefetch_object(client->working_set_);
+  for (const MemberClient* client : clients_) client->working_set_.prefetch();
+}
+
+void LocalCall::handle_input(TimePoint now, const DatagramList& datagrams) const {
+  prefetch_clients();
+  datagrams.visit_datagrams(
+      std::bind_front(&IceServer::handle_held_datagram, &resources_.ice, now));
+}
+
 void LocalCall::handle_batches(TimePoint now, std::span<const ReceivedBatch> batches) {
+  prefetch_clients();
   run_port(now, [&] {
     for (const ReceivedBatch& batch : batches) {
       resources_.video.note_read_delay(batch.read_delay);
@@ -93,6 +105,13 @@ void MemberClient::handle_timeout(TimePoint now) {
   if (failure_) std::rethrow_exception(failure_);
   member.handle_timeout(now);
   call_->timer_.advance_deadline(now, call_->shared_port_->get_next_deadline());
+}
+
+WorkingSet& MemberClient::reset_working_set() {
+  working_set_.clear();
+  working_set_.add_members(*this, member);
+  member.add_to_working_set(working_set_);
+  return working_set_;
 }
 
 void MemberClient::record_failure() {

@@ -32,6 +32,8 @@ class LocalCall {
  private:
   friend class MemberClient;
 
+  void prefetch_clients() const;
+  void handle_input(TimePoint now, const DatagramList& datagrams) const;
   void handle_batches(TimePoint now, std::span<const ReceivedBatch> batches);
   TimePoint handle_timeout(TimePoint now);
   // Runs `function`, which uses `shared_port_`, and follows the deadlines that it changes. An
@@ -46,7 +48,7 @@ class LocalCall {
   const std::shared_ptr<client::SharedPort> shared_port_;
   TimerQueue::Timer timer_;
   InputQueue input_queue_{resources_.input_timers, resources_.hold_duration,
-                          std::bind_front(&IceServer::handle_held_datagram, &resources_.ice)};
+                          std::bind_front(&LocalCall::handle_input, this)};
 };
 
 // One browser's client in a LocalCall.
@@ -65,7 +67,10 @@ class MemberClient final : private client::PacketSink {
   // client or of the socket.
   void handle_timeout(TimePoint now);
 
-  std::shared_ptr<InputQueue> get_input_queue() const { return {call_, &call_->input_queue_}; }
+  // It outlives the client.
+  InputQueue* get_input_queue() const { return &call_->input_queue_; }
+  // Returns the cleared list of the memory that the call's packets use for this browser.
+  WorkingSet& reset_working_set();
   // The datagrams that the full buffers of the call's socket have dropped since its creation.
   uint64_t get_drop_count() const { return call_->port_->get_drop_count() - initial_drop_count_; }
 
@@ -80,6 +85,7 @@ class MemberClient final : private client::PacketSink {
   TimerQueue::Timer& timer_;
   const uint64_t initial_drop_count_ = call_->port_->get_drop_count();
   std::exception_ptr failure_;
+  WorkingSet working_set_;
 
  public:
   client::ClientCore core;

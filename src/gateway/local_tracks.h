@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/working_set.h"
 #include "client/client_core.h"
 #include "gateway/signaling_events.h"
 #include "gateway/signaling_requests.h"
@@ -46,6 +47,7 @@ class LocalTracks {
   webrtc::PeerConnection& get_connection() const { return connection_; }
   // Returns null for a track without a publication.
   const Layer* find_layer(uint8_t track_id) const;
+  void add_to_working_set(WorkingSet& set) const { set.add_elements(layers_); }
 
  private:
   void update_mute(TimePoint now, const Layer& layer, client::ClientCore& core) const;

@@ -178,6 +178,13 @@ void MediaConnection::handle_timeout(TimePoint now) {
     keepalive_time_ = get_next_tick(now, kHeartbeatInterval);
 }
 
+void MediaConnection::add_to_working_set(WorkingSet& set) const {
+  set.add_members(*this, connection_);
+  connection_.add_to_working_set(set);
+  set.add_object(local_tracks_);
+  local_tracks_.add_to_working_set(set);
+}
+
 TimePoint MediaConnection::get_next_deadline() const {
   return std::min(connection_.get_next_deadline(), keepalive_time_);
 }

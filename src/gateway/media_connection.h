@@ -57,6 +57,7 @@ class MediaConnection final : private IceServer::Session::Handler {
   webrtc::PeerConnection& get_peer_connection() { return connection_; }
   const webrtc::PeerConnection& get_peer_connection() const { return connection_; }
   LocalTracks& get_local_tracks() { return local_tracks_; }
+  void add_to_working_set(WorkingSet& set) const;
 
  private:
   bool handle_datagram(TimePoint now, TimePoint arrival_time, ByteView datagram) override;

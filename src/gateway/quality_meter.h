@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "base/working_set.h"
 #include "gateway/signaling_events.h"
 #include "rtp/source_packet.h"
 #include "webrtc/counters.h"
@@ -33,6 +34,7 @@ class QualityMeter {
                                               uint32_t own_member_id, webrtc::LossCount uplink,
                                               webrtc::LossCount downlink);
   double get_uplink_loss() const { return uplink_loss_; }
+  void add_to_working_set(WorkingSet& set) const { set.add_elements(arrivals_); }
 
  private:
   struct Hop {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/working_set.h"
 #include "gateway/signaling_events.h"
 #include "webrtc/peer_connection.h"
 
@@ -30,6 +31,7 @@ class RemoteTracks {
   // Returns their track ids.
   std::vector<uint8_t> list_unmuted_layers(webrtc::SourceId source) const;
   std::vector<SourceDescription> describe_sources(uint32_t member_id) const;
+  void add_to_working_set(WorkingSet& set) const { set.add_elements(tracks_); }
 
  private:
   const TrackInfo& get_info(const Track& track) const {

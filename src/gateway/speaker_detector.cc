@@ -27,7 +27,9 @@ void SpeakerDetector::add_packet(TimePoint now, uint32_t member_id, const rtp::P
 }
 
 std::vector<uint32_t> SpeakerDetector::list_speakers(TimePoint now) {
-  absl::erase_if(activities_, [&](const auto& entry) { return now >= entry.second.end_time; });
+  activities_.erase(std::remove_if(activities_.begin(), activities_.end(),
+                                   [&](const auto& entry) { return now >= entry.second.end_time; }),
+                    activities_.end());
   std::vector<uint32_t> speakers;
   for (const auto& [member_id, activity] : activities_) {
     if (activity.packet_count >= kMinPacketCount) speakers.push_back(member_id);

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
+#include <boost/container/flat_map.hpp>
 #include <vector>
 
+#include "base/working_set.h"
 #include "rtp/packet.h"
 
 namespace listcast::gateway {
@@ -15,6 +15,7 @@ class SpeakerDetector {
   void add_packet(TimePoint now, uint32_t member_id, const rtp::Packet& packet);
   // Returns the loudest first.
   std::vector<uint32_t> list_speakers(TimePoint now);
+  void add_to_working_set(WorkingSet& set) const { set.add_elements(activities_); }
 
  private:
   // A run of loud packets.
@@ -24,7 +25,7 @@ class SpeakerDetector {
     double mean_attenuation = 0;
   };
 
-  absl::flat_hash_map<uint32_t, Activity> activities_;
+  boost::container::flat_map<uint32_t, Activity> activities_;
 };
 
 }  // namespace listcast::gateway

@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <fstream>
 #include <sstream>
+#include <thread>
 #include <vector>
 
 namespace listcast::io {
@@ -41,8 +42,10 @@ size_t collapse_resident_memory() {
     if (permissions != "rw-p" || inode != 0 || end - begin > kMaxMappingSize) continue;
     for (begin += -begin % kHugePageSize; begin + kHugePageSize <= end; begin += kHugePageSize) {
       void* range = reinterpret_cast<void*>(begin);  // NOLINT(performance-no-int-to-ptr)
-      if (is_nearly_resident(range) && madvise(range, kHugePageSize, MADV_COLLAPSE) == 0)
-        size += kHugePageSize;
+      if (!is_nearly_resident(range) || madvise(range, kHugePageSize, MADV_COLLAPSE) != 0) continue;
+      size += kHugePageSize;
+      // A page takes about 1 ms, for which a forwarding thread on this processor has waited.
+      std::this_thread::yield();
     }
   }
   return size;

@@ -1,5 +1,7 @@
 #include "webrtc/batch_planner.h"
 
+#include <numeric>
+
 #include "base/datagram_sink.h"
 
 namespace listcast::webrtc {
@@ -17,21 +19,40 @@ size_t get_datagram_size(const OutgoingPacket& packet) {
   return packet.get_size() + (packet.get_form() == OutgoingPacket::Form::kRtcp ? 4 : 0);
 }
 
-// The packets of one frame have about one size, so this brings similar sizes together.
-PacketList group_by_stream(std::span<const SharedPacket> packets) {
-  // The size of each stream's first packet, and its SSRC.
-  absl::InlinedVector<std::pair<size_t, uint32_t>, 16> streams;
+// Brings similar sizes together. The packets of one frame have about one size, but some packetizers
+// leave a short remainder. Each stream is therefore cut into runs that padding could equalize. The
+// first runs of all streams come first, the largest of them first.
+PacketList sort_by_runs(std::span<const SharedPacket> packets) {
+  struct Run {
+    uint32_t ssrc = 0;
+    // Within its stream.
+    uint32_t index = 0;
+    // Of its first packet.
+    int size = 0;
+  };
+  absl::InlinedVector<Run, 16> runs;
+  absl::InlinedVector<uint32_t, 32> run_positions;
   for (const SharedPacket& packet : packets) {
-    if (std::ranges::count(streams, packet->ssrc, &std::pair<size_t, uint32_t>::second) == 0)
-      streams.emplace_back(packet->get_size(), packet->ssrc);
-  }
-  std::ranges::sort(streams, std::greater{});
-  PacketList list;
-  for (const auto& [size, ssrc] : streams) {
-    for (const SharedPacket& packet : packets) {
-      if (packet->ssrc == ssrc) list.push_back(packet.get());
+    const int size = packet->get_size();
+    const auto last = std::find_if(runs.rbegin(), runs.rend(),
+                                   [&](const Run& run) { return run.ssrc == packet->ssrc; });
+    if (last != runs.rend() && std::abs(size - last->size) <= UINT8_MAX) {
+      run_positions.push_back(runs.rend() - last - 1);
+    } else {
+      run_positions.push_back(runs.size());
+      runs.push_back({packet->ssrc, last == runs.rend() ? 0 : last->index + 1, size});
     }
   }
+  absl::InlinedVector<uint32_t, 32> order(packets.size());
+  std::iota(order.begin(), order.end(), 0);
+  if (runs.size() > 1) {
+    std::ranges::sort(order, {}, [&](uint32_t index) {
+      const Run& run = runs[run_positions[index]];
+      return std::tuple(run.index, -run.size, run.ssrc, index);
+    });
+  }
+  PacketList list;
+  for (const uint32_t index : order) list.push_back(packets[index].get());
   return list;
 }
 
@@ -39,7 +60,7 @@ PacketList group_by_stream(std::span<const SharedPacket> packets) {
 
 BatchPlanner::Plan BatchPlanner::plan_batches(std::span<const SharedPacket> video_packets,
                                               std::span<const SharedPacket> small_packets) {
-  const PacketList video_list = group_by_stream(video_packets);
+  const PacketList video_list = sort_by_runs(video_packets);
   // RTCP cannot be padded, so it is the first to end a batch of video.
   PacketList small_list;
   for (const bool can_be_padded : {false, true}) {

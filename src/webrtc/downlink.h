@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/token_bucket.h"
+#include "base/working_set.h"
 #include "congestion/congestion_controller.h"
 #include "rtp/transport_feedback.h"
 #include "webrtc/batch_planner.h"
@@ -39,11 +40,7 @@ class Downlink {
   // Both only queue the packet. handle_timeout sends it.
   void send_packet(TimePoint now, SharedPacket packet, Priority priority);
   void send_rtcp(TimePoint now, ByteView datagram);
-  // Starts loading the state that send_packet needs.
-  void prefetch_state() const {
-    prefetch_memory(this,
-                    reinterpret_cast<const char*>(&sink_) - reinterpret_cast<const char*>(this));
-  }
+  void add_to_working_set(WorkingSet& set) const { set.add_members(*this, queues_); }
   void discard_packets(uint32_t ssrc);
   // Returns the lost packets that their streams still hold.
   std::vector<SharedPacket> handle_feedback(TimePoint now, const rtp::TransportFeedback& feedback);
@@ -97,7 +94,7 @@ class Downlink {
   void update_loss_level();
   void release_paced_packets(TimePoint now);
 
-  // The fields before `sink_` are used by every packet, and are prefetched together.
+  // The fields before `queues_` are used by every packet.
   bool is_shedding_ = false;
   // As of the last feedback or report.
   LossLevel loss_level_ = LossLevel::kNone;

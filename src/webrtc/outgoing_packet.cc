@@ -7,6 +7,8 @@ namespace {
 
 // Several times what a core's feedback releases at once.
 constexpr size_t kMaxPoolSize = 4096;
+// One packet's receivers in a usual call.
+constexpr size_t kPrefetchDistance = 5;
 
 using Pool = std::vector<std::unique_ptr<OutgoingPacket>>;
 
@@ -17,6 +19,7 @@ SharedPacket OutgoingPacket::take_from_pool() {
   if (pool.empty()) return new OutgoingPacket;
   OutgoingPacket* packet = pool.back().release();
   pool.pop_back();
+  if (pool.size() >= kPrefetchDistance) prefetch_object(*pool[pool.size() - kPrefetchDistance]);
   return new (packet) OutgoingPacket;
 }
 

@@ -8,8 +8,10 @@ namespace listcast::webrtc {
 namespace {
 
 constexpr std::string_view kFeedbackName = "gateway";
-constexpr Duration kFeedbackInterval = 50ms;
+constexpr Duration kFeedbackInterval = 55ms;
 constexpr Duration kReportInterval = 500ms;
+// Periodic RTCP leaves up to this much earlier if it can end a batch, which saves a send.
+constexpr Duration kRtcpAdvance = 10ms;
 // Older audio is too late to play, and its browser may have sent newer audio through another
 // gateway.
 constexpr Duration kMaxAudioReadDelay = 400ms;
@@ -94,7 +96,6 @@ std::vector<SimulcastStream> PeerConnection::list_simulcast_streams() const {
     if (!name.rid.empty() && receivers_.contains(name.mid))
       streams.push_back({ssrc, name.mid, name.rid});
   }
-  std::ranges::sort(streams);
   return streams;
 }
 
@@ -172,8 +173,10 @@ void PeerConnection::remove_ended_streams(const Offer& offer) {
     if (!section.formats.empty()) mids.insert(section.mid);
     ssrcs.insert(section.ssrcs.begin(), section.ssrcs.end());
   }
-  absl::erase_if(stream_names_,
-                 [&](const auto& entry) { return !mids.contains(entry.second.mid); });
+  stream_names_.erase(
+      std::remove_if(stream_names_.begin(), stream_names_.end(),
+                     [&](const auto& entry) { return !mids.contains(entry.second.mid); }),
+      stream_names_.end());
   transport_.remove_inbound_streams(
       [&](uint32_t ssrc) { return !stream_names_.contains(ssrc) && !ssrcs.contains(ssrc); });
 }
@@ -332,7 +335,9 @@ SendStream* PeerConnection::find_stream(uint32_t ssrc) {
 
 void PeerConnection::handle_timeout(TimePoint now) {
   now_ = now;
-  if (now >= feedback_time_) send_transport_feedback();
+  const TimePoint due_time = now >= downlink_.get_next_deadline() ? now + kRtcpAdvance : now;
+  if (due_time >= feedback_time_) send_transport_feedback();
+  if (due_time >= report_time_) report_time_ = now;
   if (now >= std::min(request_time_, report_time_)) send_requests_and_reports();
   downlink_.handle_timeout(now);
 }
@@ -417,10 +422,8 @@ SendStream* PeerConnection::find_ready_stream(SourceId source) {
 
 void PeerConnection::send_packet(TimePoint now, SourceId source, const rtp::SourcePacket& packet,
                                  const rtp::Codec& codec) {
-  downlink_.prefetch_state();
   SendStream* stream = find_ready_stream(source);
   if (stream == nullptr) return;
-  stream->prefetch_state();
   if (stream->send_packet(now, packet, codec)) {
     handler_.handle_keyframe_request(now, {source.member_id, packet.get_view().track_id});
   }
@@ -432,6 +435,22 @@ void PeerConnection::send_packet(TimePoint now, SourceId source, const rtp::Sour
     downlink_.send_rtcp(now,
                         rtp::RtcpWriter(*report, senders_.at(source).stream_id).get_datagram());
   }
+}
+
+void PeerConnection::add_to_working_set(WorkingSet& set) const {
+  set.add_members(*this, downlink_);
+  set.add_members(arrivals_, report_time_);
+  set.add_object(report_time_);
+  transport_.add_to_working_set(set);
+  downlink_.add_to_working_set(set);
+  set.add_elements(stream_names_);
+  for (const auto& [mid, receiver] : receivers_) {
+    set.add_object(receiver);
+    set.add_elements(receiver.section.formats);
+    for (const ReceiveStream& stream : receiver.layers) set.add_object(stream);
+  }
+  set.add_elements(confirmed_streams_);
+  for (const auto& [source, stream] : confirmed_streams_) stream->add_to_working_set(set);
 }
 
 bool PeerConnection::needs_keyframe(uint32_t member_id) const {

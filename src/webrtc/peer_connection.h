@@ -1,7 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
+#include <boost/container/flat_map.hpp>
 #include <map>
 #include <set>
 
@@ -126,6 +125,7 @@ class PeerConnection {
   // See SendStream::admit_idle_keyframe_request. False without a subscription that is ready.
   bool admit_idle_keyframe_request(TimePoint now, SourceId source);
   Downlink& get_downlink() { return downlink_; }
+  void add_to_working_set(WorkingSet& set) const;
 
  private:
   struct Receiver {
@@ -195,8 +195,8 @@ class PeerConnection {
   uint64_t answer_version_ = 0;
   // Whether the last description was a local offer.
   bool awaits_answer_ = false;
-  std::map<std::string, Receiver> receivers_;               // By mid
-  absl::flat_hash_map<uint32_t, StreamName> stream_names_;  // By SSRC
+  std::map<std::string, Receiver> receivers_;                      // By mid
+  boost::container::flat_map<uint32_t, StreamName> stream_names_;  // By SSRC
   std::map<SourceId, Sender> senders_;
   // Indexes of `senders_`. The first fits a few cache lines, and the second is a part of it.
   absl::InlinedVector<std::pair<SourceId, SendStream*>, 12> confirmed_streams_;

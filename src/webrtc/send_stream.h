@@ -59,11 +59,7 @@ class SendStream {
   Notices take_notices();
   // Releases the packets that have arrived, or that are too old for a retransmission.
   void trim_history(TimePoint now);
-  // Starts loading the state that send_packet needs.
-  void prefetch_state() const {
-    prefetch_memory(this, reinterpret_cast<const char*>(&translator_ + 1) -
-                              reinterpret_cast<const char*>(this));
-  }
+  void add_to_working_set(WorkingSet& set) const { set.add_members(*this, rtx_sequence_); }
 
   bool needs_keyframe() const { return video_state_ != VideoState::kFlowing; }
   bool is_video() const { return formats_.front().codec->kind == TrackKind::kVideo; }
@@ -112,7 +108,7 @@ class SendStream {
   // As OutgoingPacket::create_rtp, for a packet with the extension of a track.
   SharedPacket create_packet(rtp::Packet packet, ByteView prefix, const Payload& storage) const;
 
-  // The fields up to `translator_` are used by every packet, and are prefetched together.
+  // The fields up to `translator_` are used by every packet.
   Downlink& downlink_;
   const absl::InlinedVector<Format, 2> formats_;
   const uint32_t ssrc_;

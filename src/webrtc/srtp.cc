@@ -41,12 +41,9 @@ size_t SrtpSession::unprotect_packet(MutableBytes packet) {
   return size;
 }
 
-void SrtpSession::prefetch_outbound_key() const {
-  backend_->prefetch_outbound_key();
-}
-
-void SrtpSession::prefetch_outbound_stream(uint32_t ssrc) const {
-  backend_->prefetch_outbound_stream(ssrc);
+void SrtpSession::add_to_working_set(WorkingSet& set) const {
+  set.add_elements(inbound_ssrcs_);
+  backend_->add_to_working_set(set);
 }
 
 RolloverCounts SrtpSession::list_rollover_counts() const {
@@ -63,11 +60,11 @@ void SrtpSession::remove_outbound_stream(uint32_t ssrc) {
 
 void SrtpSession::remove_inbound_streams(const std::function<bool(uint32_t ssrc)>& has_ended) {
   if (inbound_ssrcs_.size() <= kMaxInboundSsrcCount / 2) return;
-  absl::erase_if(inbound_ssrcs_, [&](uint32_t ssrc) {
-    const bool is_removed = has_ended(ssrc);
-    if (is_removed) backend_->remove_inbound_stream(ssrc);
-    return is_removed;
-  });
+  for (auto ssrc = inbound_ssrcs_.begin(); ssrc != inbound_ssrcs_.end();) {
+    const bool is_removed = has_ended(*ssrc);
+    if (is_removed) backend_->remove_inbound_stream(*ssrc);
+    ssrc = is_removed ? inbound_ssrcs_.erase(ssrc) : ssrc + 1;
+  }
 }
 
 }  // namespace listcast::webrtc

@@ -1,11 +1,11 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
+#include <boost/container/flat_set.hpp>
 #include <functional>
 #include <map>
 #include <memory>
 
+#include "base/working_set.h"
 #include "rtp/packet.h"
 
 namespace listcast::webrtc {
@@ -58,12 +58,10 @@ class SrtpSession {
   // Both return the new size, or 0 for a packet that is malformed, forged or repeated.
   size_t protect_packet(uint8_t* packet, size_t size);
   size_t unprotect_packet(MutableBytes packet);
-  // Both start loading state of outbound RTP into the cache.
-  void prefetch_outbound_key() const;
-  void prefetch_outbound_stream(uint32_t ssrc) const;
   // For a session that another endpoint continues. Both require the profile kAesGcm.
   RolloverCounts list_rollover_counts() const;
   void set_rollover_counts(RolloverCounts counts);
+  void add_to_working_set(WorkingSet& set) const;
   // `ssrc` must not be used again.
   void remove_outbound_stream(uint32_t ssrc);
   // Makes room for new SSRCs. A removed one loses its replay protection, so this does nothing while
@@ -73,7 +71,7 @@ class SrtpSession {
  private:
   std::unique_ptr<SrtpBackend> backend_;
   size_t tag_size_;
-  absl::flat_hash_set<uint32_t> inbound_ssrcs_;
+  boost::container::flat_set<uint32_t> inbound_ssrcs_;
 };
 
 }  // namespace listcast::webrtc

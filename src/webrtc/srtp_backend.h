@@ -11,11 +11,10 @@ class SrtpBackend {
   // As in SrtpSession. The packet has at least the bytes of its SSRC.
   virtual size_t protect_packet(uint8_t* packet, size_t size) = 0;
   virtual size_t unprotect_packet(MutableBytes packet) = 0;
-  virtual void prefetch_outbound_key() const {}
-  virtual void prefetch_outbound_stream(uint32_t /*ssrc*/) const {}
   virtual RolloverCounts list_rollover_counts() const { return {}; }
   // NOLINTNEXTLINE(performance-unnecessary-value-param)
   virtual void set_rollover_counts(RolloverCounts /*counts*/) {}
+  virtual void add_to_working_set(WorkingSet& /*set*/) const {}
   virtual void remove_outbound_stream(uint32_t ssrc) = 0;
   virtual void remove_inbound_stream(uint32_t ssrc) = 0;
 };

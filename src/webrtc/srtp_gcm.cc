@@ -1,6 +1,7 @@
 // AEAD_AES_128_GCM for SRTP and SRTCP (RFC 7714).
-#include <absl/container/flat_hash_map.h>
 #include <openssl/evp.h>
+
+#include <boost/container/flat_map.hpp>
 
 #include "crypto/aead.h"
 #include "crypto/backends/aead_backend.h"
@@ -63,7 +64,9 @@ class SessionKey {
   bool open(uint32_t ssrc, uint64_t index, ByteView header, MutableBytes message) const {
     return cipher_->open(make_nonce(ssrc, index), header, message);
   }
-  void prefetch_key() const { prefetch_memory(cipher_.get(), crypto::kIpsecMbBackendSize); }
+  void add_to_working_set(WorkingSet& set) const {
+    set.add_memory(cipher_.get(), crypto::kIpsecMbBackendSize);
+  }
 
  private:
   // Sections 8.1 and 9.1: 16 zero bits, the SSRC and 48 bits of the index.
@@ -119,8 +122,14 @@ class GcmBackend final : public SrtpBackend {
     return is_rtcp(packet) ? unprotect_rtcp(packet) : unprotect_rtp(packet);
   }
 
-  void prefetch_outbound_key() const override { outbound_rtp_key_.prefetch_key(); }
-  void prefetch_outbound_stream(uint32_t ssrc) const override { outbound_windows_.prefetch(ssrc); }
+  void add_to_working_set(WorkingSet& set) const override {
+    set.add_object(*this);
+    set.add_elements(outbound_windows_);
+    set.add_elements(inbound_windows_);
+    outbound_rtp_key_.add_to_working_set(set);
+    inbound_rtp_key_.add_to_working_set(set);
+  }
+
   void remove_outbound_stream(uint32_t ssrc) override { outbound_windows_.erase(ssrc); }
 
   RolloverCounts list_rollover_counts() const override {
@@ -221,9 +230,9 @@ class GcmBackend final : public SrtpBackend {
   }
 
   // All three are by SSRC. The inbound RTP window spans the reordering within a large keyframe.
-  absl::flat_hash_map<uint32_t, ReplayWindow<kOutboundWordCount>> outbound_windows_;
-  absl::flat_hash_map<uint32_t, ReplayWindow<17>> inbound_windows_;
-  absl::flat_hash_map<uint32_t, ReplayWindow<3>> inbound_rtcp_windows_;
+  boost::container::flat_map<uint32_t, ReplayWindow<kOutboundWordCount>> outbound_windows_;
+  boost::container::flat_map<uint32_t, ReplayWindow<17>> inbound_windows_;
+  boost::container::flat_map<uint32_t, ReplayWindow<3>> inbound_rtcp_windows_;
   SessionKey outbound_rtp_key_;
   SessionKey inbound_rtp_key_;
   SessionKey outbound_rtcp_key_;

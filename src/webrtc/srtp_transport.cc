@@ -18,8 +18,6 @@ ByteView SrtpTransport::unprotect_datagram(ByteView datagram, InboundBuffer& buf
 void SrtpTransport::send_packets(std::span<const PaddedPacket> packets) {
   using enum OutgoingPacket::Form;
   if (!srtp_) return;
-  for (const PaddedPacket& entry : packets) srtp_->prefetch_outbound_stream(entry.packet->ssrc);
-  srtp_->prefetch_outbound_key();
   if (!packets.empty()) packets.front().packet->prefetch_body();
   alignas(64) std::array<uint8_t, kMaxBatchSize> batch;
   size_t batch_size = 0;

@@ -34,6 +34,9 @@ class SrtpTransport {
   void send_packet(ByteView packet);
   void remove_outbound_stream(uint32_t ssrc);
   void remove_inbound_streams(const std::function<bool(uint32_t ssrc)>& has_ended);
+  void add_to_working_set(WorkingSet& set) const {
+    if (srtp_) srtp_->add_to_working_set(set);
+  }
 
  private:
   BatchSink sink_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/working_set.h"
 #include "client/paths/router.h"
 #include "client/receive/handover.h"
 #include "client/receive/track_cursor.h"
@@ -76,6 +77,10 @@ class MediaReceiver {
   // When report_loss is due. Without loss, that is no reason to wake up.
   TimePoint get_report_time() const { return report_time_; }
   TimePoint get_report_deadline() const { return has_loss_ ? report_time_ : kNever; }
+  // Its cursors are closed now and then, and keep their memory.
+  void add_to_working_set(WorkingSet& set) const {
+    set.add_memory(cursors_.data(), cursors_.capacity() * sizeof(TrackCursor));
+  }
 
  private:
   // Media can overtake the roster that introduces its sender.

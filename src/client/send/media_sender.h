@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/working_set.h"
 #include "client/common/event_queue.h"
 #include "client/common/local_stream.h"
 #include "client/common/track_catalog.h"
@@ -144,6 +145,7 @@ class MediaSender {
   // changed.
   bool handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const { return next_deadline_; }
+  void add_to_working_set(WorkingSet& set) const { set.add_elements(tracks_); }
 
  private:
   void mark_resumption_point(TimePoint now, Peer& peer);

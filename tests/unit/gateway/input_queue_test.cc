@@ -26,7 +26,9 @@ class InputQueueTest : public ::testing::Test {
   TimerQueue timers_;
   const Duration hold_duration_ = 6ms;
   size_t handled_count_ = 0;
-  InputQueue queue_{timers_, hold_duration_, [this](auto&&...) { ++handled_count_; }};
+  InputQueue queue_{timers_, hold_duration_, [this](TimePoint, const DatagramList& datagrams) {
+                      handled_count_ += datagrams.get_count();
+                    }};
 };
 
 TEST_F(InputQueueTest, OldestDatagramSetsTheDeadlineOfAll) {

@@ -95,6 +95,18 @@ TEST_P(BatchingTest, SendersShareBatches) {
   EXPECT_LT(batch_count, 0.3 * packet_count_);
 }
 
+TEST_P(BatchingTest, ShortRemaindersOfFramesShareABatch) {
+  subscribe();
+  check_output();
+  const size_t initial_count = batch_count;
+  for (uint32_t index = 0; index < kSenderCount; ++index) {
+    for (const size_t size : {1200, 1200, 250}) deliver_packet(index, size);
+  }
+  check_output();
+  EXPECT_EQ(packet_count_, 3 * kSenderCount);
+  EXPECT_EQ(batch_count - initial_count, 2);
+}
+
 TEST_P(BatchingTest, PaddingStaysWithinItsShareOfUnevenPackets) {
   subscribe();
   for (int step = 0; step < 2000; ++step, now += 1ms) {

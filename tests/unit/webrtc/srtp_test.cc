@@ -1,6 +1,8 @@
 // Compares the GCM backend with libsrtp2.
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "base/random.h"
 #include "rtp/rtcp.h"
 #include "webrtc/srtp_backend.h"
