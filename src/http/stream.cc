@@ -3,12 +3,12 @@
 #include <fmt/format.h>
 #include <poll.h>
 
-#include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
-#include <boost/asio/ssl.hpp>
-#include <boost/beast/core/basic_stream.hpp>
+#include <boost/asio/ssl/context.hpp>
+#include <boost/asio/write.hpp>
 #include <optional>
 
+#include "http/tls_layer.h"
 #include "io/tcp_info.h"
 
 namespace listcast::http {
@@ -16,47 +16,8 @@ namespace {
 
 constexpr std::chrono::seconds kShutdownTimeout{1};
 constexpr size_t kMaxDiscardedBytes = 1024 * 1024;
-
-using TcpStream = beast::basic_stream<asio::ip::tcp, Executor>;
-
-// The layer below TLS. OpenSSL computes in the completion handlers of its reads and writes, so
-// these run through `runner` while there is one.
-struct TlsCarrier {
-  using executor_type = Executor;
-  using lowest_layer_type = TcpStream;
-
-  executor_type get_executor() { return tcp.get_executor(); }
-  TcpStream& lowest_layer() { return tcp; }
-
-  void async_read_some(const auto& buffers, auto&& handler) {
-    start_operation([this, buffers](auto next) { tcp.async_read_some(buffers, std::move(next)); },
-                    std::forward<decltype(handler)>(handler));
-  }
-
-  void async_write_some(const auto& buffers, auto&& handler) {
-    has_written = true;
-    start_operation([this, buffers](auto next) { tcp.async_write_some(buffers, std::move(next)); },
-                    std::forward<decltype(handler)>(handler));
-  }
-
-  void start_operation(auto start, Stream::Completion completion) {
-    if (!runner) return start(std::move(completion));
-    Stream::Completion pass_to_runner =
-        [this, shared = std::make_shared<Stream::Completion>(std::move(completion))](
-            ErrorCode error, size_t size) {
-          const auto step = [=, work = asio::make_work_guard(get_executor())](bool is_refused) {
-            (*shared)(is_refused ? asio::error::operation_aborted : error, size);
-          };
-          runner(step, !has_written);
-        };
-    asio::post(get_executor(),
-               [start, next = std::move(pass_to_runner)]() mutable { start(std::move(next)); });
-  }
-
-  TcpStream& tcp;
-  HandshakeRunner runner;
-  bool has_written = false;
-};
+// One TLS record.
+constexpr size_t kMaxWriteSize = 16 * 1024;
 
 }  // namespace
 
@@ -109,16 +70,18 @@ struct Stream::Layers {
   }
 
   TcpStream tcp;
-  TlsCarrier carrier{tcp};
-  std::optional<asio::ssl::stream<TlsCarrier&>> tls;
-  asio::ssl::stream_base::handshake_type role = asio::ssl::stream_base::server;
+  std::optional<TlsLayer> tls;
+  HandshakeRunner runner;
+  bool is_corked = false;
+  // What corked writes have accepted, or what the pending write sends.
+  std::string output;
 };
 
 Stream::Stream(Socket socket, asio::ssl::context* tls_context)
     : layers_(std::make_unique<Layers>(std::move(socket))) {
   ErrorCode ignored_error;
   layers_->tcp.socket().set_option(asio::ip::tcp::no_delay(true), ignored_error);
-  if (tls_context != nullptr) layers_->tls.emplace(layers_->carrier, *tls_context);
+  if (tls_context != nullptr) layers_->tls.emplace(layers_->tcp, tls_context->native_handle());
 }
 
 Stream::Stream(Stream&&) noexcept = default;
@@ -169,8 +132,8 @@ void Stream::start_connect(const asio::ip::tcp::endpoint& endpoint, Completion c
 void Stream::set_server_name(const std::string& host) {
   auto& tls = layers_->tls;
   if (!tls) return;
-  layers_->role = asio::ssl::stream_base::client;
-  SSL* ssl = tls->native_handle();
+  SSL* ssl = tls->get_ssl();
+  SSL_set_connect_state(ssl);
   if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(ssl), host.c_str()) == 1) return;
   if (SSL_set1_host(ssl, host.c_str()) != 1 || SSL_set_tlsext_host_name(ssl, host.c_str()) != 1) {
     throw std::runtime_error(fmt::format("{:?} is not a valid TLS server name", host));
@@ -179,51 +142,68 @@ void Stream::set_server_name(const std::string& host) {
 
 std::string Stream::describe_certificate_defect() {
   auto& tls = layers_->tls;
-  const long result = tls ? SSL_get_verify_result(tls->native_handle()) : X509_V_OK;
+  const long result = tls ? SSL_get_verify_result(tls->get_ssl()) : X509_V_OK;
   return result == X509_V_OK ? "" : X509_verify_cert_error_string(result);
 }
 
 void Stream::set_handshake_runner(HandshakeRunner runner) {
-  layers_->carrier.runner = std::move(runner);
+  layers_->runner = std::move(runner);
+}
+
+void Stream::set_corked(bool is_corked) {
+  layers_->is_corked = is_corked;
 }
 
 void Stream::start_handshake(Completion completion) {
-  auto finish_handshake = [&carrier = layers_->carrier,
-                           completion = std::move(completion)](ErrorCode error = {}) mutable {
-    asio::post(carrier.get_executor(), [&carrier, error, next = std::move(completion)]() mutable {
-      carrier.runner = nullptr;
-      next(error, 0);
-    });
-  };
-  if (auto& tls = layers_->tls) {
-    tls->async_handshake(layers_->role, std::move(finish_handshake));
-  } else {
-    finish_handshake();
-  }
+  if (auto& tls = layers_->tls)
+    return tls->start_handshake(std::move(layers_->runner), std::move(completion));
+  asio::post(get_executor(), [next = std::move(completion)]() mutable { next({}, 0); });
 }
 
 void Stream::start_shutdown(Completion completion) {
   set_timeout(kShutdownTimeout);
-  auto shut_down_tcp = [&layers = *layers_,
-                        completion = std::move(completion)](ErrorCode error = {}) mutable {
+  if (std::exchange(layers_->is_corked, false) && !layers_->output.empty()) {
+    return start_write({}, [this, next = std::move(completion)](ErrorCode, size_t) mutable {
+      start_shutdown(std::move(next));
+    });
+  }
+  auto shut_down_tcp = [&layers = *layers_, completion = std::move(completion)](
+                           ErrorCode error = {}, size_t = 0) mutable {
     layers.tcp.socket().shutdown(Socket::shutdown_send, error);
     layers.discard_input(kMaxDiscardedBytes, std::move(completion));
   };
   if (auto& tls = layers_->tls) {
-    tls->async_shutdown(std::move(shut_down_tcp));
+    tls->start_shutdown(std::move(shut_down_tcp));
   } else {
     shut_down_tcp();
   }
 }
 
 void Stream::start_read(const std::vector<asio::mutable_buffer>& buffers, Completion completion) {
-  if (auto& tls = layers_->tls) return tls->async_read_some(buffers, std::move(completion));
-  layers_->tcp.async_read_some(buffers, std::move(completion));
+  if (!layers_->tls) return layers_->tcp.async_read_some(buffers, std::move(completion));
+  const auto buffer = std::ranges::find_if(buffers, &asio::mutable_buffer::size);
+  layers_->tls->start_read(buffer != buffers.end() ? *buffer : asio::mutable_buffer(),
+                           std::move(completion));
 }
 
 void Stream::start_write(const std::vector<asio::const_buffer>& buffers, Completion completion) {
-  if (auto& tls = layers_->tls) return tls->async_write_some(buffers, std::move(completion));
-  layers_->tcp.async_write_some(buffers, std::move(completion));
+  Layers& layers = *layers_;
+  std::string& output = layers.output;
+  if (!layers.tls && !layers.is_corked && output.empty())
+    return layers.tcp.async_write_some(buffers, std::move(completion));
+  const size_t size = std::min(asio::buffer_size(buffers), kMaxWriteSize - output.size());
+  output.resize(output.size() + size);
+  asio::buffer_copy(asio::buffer(output) + (output.size() - size), buffers);
+  if (layers.is_corked && output.size() < kMaxWriteSize)
+    return asio::post(get_executor(),
+                      [=, next = std::move(completion)]() mutable { next({}, size); });
+  auto finish_write = [&output, size, next = std::move(completion)](ErrorCode error,
+                                                                    size_t) mutable {
+    std::string().swap(output);
+    next(error, error ? 0 : size);
+  };
+  if (layers.tls) return layers.tls->start_write(output, std::move(finish_write));
+  asio::async_write(layers.tcp, asio::buffer(output), std::move(finish_write));
 }
 
 }  // namespace listcast::http

@@ -66,6 +66,8 @@ class Stream {
   // The handshake then computes through `runner`, unless that is empty. The socket is still used
   // only on the stream's executor.
   void set_handshake_runner(HandshakeRunner runner);
+  // While set, writes are collected up to a limit. The first write after it sends them.
+  void set_corked(bool is_corked);
   // Does nothing without TLS.
   auto async_handshake(auto&& token) { return initiate(&Stream::start_handshake, token); }
   // Ends the output, and discards a bounded amount of input until the peer ends its own. Closing

@@ -40,6 +40,8 @@ class SendQueue final : public WebSocket {
       state_ = State::kOverflowed;
     } else {
       messages_.push_back(std::move(message));
+      // The session takes it after the earlier ones.
+      if (messages_.size() > 1) return;
     }
     wake_session_();
   }
@@ -217,6 +219,8 @@ class Session : public std::enable_shared_from_this<Session> {
     if (state == SendQueue::State::kOverflowed) return stream_->close();
     if (std::exchange(is_writing_, true)) return;
     if (queue_->pop_message(output_)) {
+      // The messages of one round share a system call, a TLS record and a segment.
+      stream_->set_corked(queue_->get_queued_size() > 0);
       websocket_.binary(output_.is_binary);
       websocket_.async_write(asio::buffer(output_.data),
                              std::bind_front(&Session::handle_write, shared_from_this()));

@@ -1,5 +1,4 @@
 pkg_check_modules(webrtc_libraries REQUIRED IMPORTED_TARGET GLOBAL libre libsrtp2)
-find_library(OSIP_PARSER_LIBRARY osipparser2 REQUIRED)
 listcast_add_library(webrtc listcast_congestion listcast_rtp absl::flat_hash_map absl::flat_hash_set)
 target_link_libraries(listcast_webrtc PRIVATE
-  listcast_crypto absl::strings fmt::fmt OpenSSL::SSL PkgConfig::webrtc_libraries ${OSIP_PARSER_LIBRARY})
+  listcast_crypto absl::strings fmt::fmt OpenSSL::SSL PkgConfig::webrtc_libraries)

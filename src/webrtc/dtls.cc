@@ -9,6 +9,7 @@
 #include <algorithm>
 
 #include "base/random.h"
+#include "webrtc/dtls_library.h"
 
 namespace listcast::webrtc {
 namespace {
@@ -86,10 +87,11 @@ SrtpKeys export_keys(SSL* connection) {
 
 }  // namespace
 
-DtlsContext::DtlsContext() : context_(SSL_CTX_new(DTLS_method()), SSL_CTX_free) {
-  const std::shared_ptr<EVP_PKEY> key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"),
+DtlsContext::DtlsContext()
+    : context_(SSL_CTX_new_ex(get_dtls_library(), nullptr, DTLS_method()), SSL_CTX_free) {
+  const std::shared_ptr<EVP_PKEY> key(EVP_PKEY_Q_keygen(get_dtls_library(), nullptr, "EC", "P-256"),
                                       EVP_PKEY_free);
-  const std::shared_ptr<X509> owner(X509_new(), X509_free);
+  const std::shared_ptr<X509> owner(X509_new_ex(get_dtls_library(), nullptr), X509_free);
   X509* certificate = owner.get();
   SSL_CTX* context = context_.get();
   check_result(context != nullptr && key && certificate != nullptr, "creating the DTLS context");

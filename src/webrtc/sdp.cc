@@ -3,11 +3,9 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
 #include <fmt/format.h>
-#include <osipparser2/sdp_message.h>
 
-#include <memory>
+#include <ranges>
 #include <utility>
 
 namespace listcast::webrtc {
@@ -21,64 +19,88 @@ constexpr size_t kMaxIdentifierSize = 16;
 constexpr int kStartKbps = 700;
 // A browser's section with all of its codecs has about 150 lines and 40 formats.
 constexpr size_t kMaxSectionLineCount = 512;
-constexpr size_t kMaxLineFieldCount = 131;
+constexpr size_t kMaxFormatCount = 128;
 
-template <typename Element>
-std::vector<const Element*> list_elements(const osip_list_t& list) {
-  std::vector<const Element*> elements;
-  osip_list_iterator_t iterator;
-  for (void* element = osip_list_get_first(&list, &iterator); element != nullptr;
-       element = osip_list_get_next(&iterator)) {
-    elements.push_back(static_cast<const Element*>(element));
+// "a=name:key value". The views are of the description's text.
+struct Attribute {
+  std::string_view name;
+  std::string_view key;
+  std::string_view value;
+};
+
+// The lines of the session, or those from one "m=" line on (RFC 8866, section 5).
+struct Description {
+  auto list_attributes(std::string_view name) const {
+    return std::views::filter(attributes, [name](const auto& entry) { return entry.name == name; });
   }
-  return elements;
-}
+  bool has_attribute(std::string_view name) const { return !list_attributes(name).empty(); }
 
-std::string copy_text(const char* text) {
-  return text != nullptr ? text : "";
-}
-
-// Returns the value of each attribute called `name`, split at its first space.
-std::vector<std::pair<std::string, std::string>> list_attributes(const osip_list_t& attributes,
-                                                                 std::string_view name) {
-  std::vector<std::pair<std::string, std::string>> values;
-  for (const auto* attribute : list_elements<sdp_attribute_t>(attributes)) {
-    if (attribute->a_att_field == nullptr || attribute->a_att_field != name) continue;
-    values.push_back(absl::StrSplit(copy_text(attribute->a_att_value), absl::MaxSplits(' ', 1)));
-  }
-  return values;
-}
-
-// The parser walks a whole list to append each section, line and format.
-void check_list_sizes(const std::string& text) {
-  size_t section_count = 0;
+  std::string_view media;
+  std::string_view port;
+  std::string_view protocol;
+  std::vector<std::string_view> formats;
+  std::vector<Attribute> attributes;
   size_t line_count = 0;
-  for (const absl::string_view line :
-       absl::StrSplit(text, absl::ByAnyChar("\r\n"), absl::SkipEmpty())) {
-    if (absl::StartsWith(line, "m=")) {
-      line_count = 0;
-      ++section_count;
-    }
-    if (section_count > kMaxSectionCount)
-      throw SdpError(fmt::format("sdp has more than {} media sections", kMaxSectionCount));
-    if (++line_count > kMaxSectionLineCount)
-      throw SdpError(fmt::format("a section of sdp has more than {} lines", kMaxSectionLineCount));
-    if (std::cmp_greater_equal(std::ranges::count(line, ' '), kMaxLineFieldCount))
-      throw SdpError(fmt::format("a line of sdp has more than {} fields", kMaxLineFieldCount));
-  }
+};
+
+// Removes the text up to the first `delimiter`, and that, and returns the text.
+std::string_view take_field(std::string_view& text, char delimiter) {
+  const std::string_view field = text.substr(0, text.find(delimiter));
+  text.remove_prefix(std::min(field.size() + 1, text.size()));
+  return field;
 }
 
-uint32_t parse_number(const std::string& text, std::string_view name, uint32_t maximum) {
+Description read_media_line(std::string_view line) {
+  Description media{take_field(line, ' '), take_field(line, ' '), take_field(line, ' ')};
+  while (!line.empty()) {
+    if (const auto format = take_field(line, ' '); !format.empty()) media.formats.push_back(format);
+    if (media.formats.size() > kMaxFormatCount)
+      throw SdpError(fmt::format("a section of sdp has more than {} formats", kMaxFormatCount));
+  }
+  if (media.formats.empty())
+    throw SdpError(fmt::format("the line m={} has no port, protocol or format", media.media));
+  return media;
+}
+
+// Returns the session's description, and then one for each media section.
+std::vector<Description> split_descriptions(std::string_view text) {
+  constexpr const char* kSyntaxError = "sdp is not a session description (RFC 8866)";
+  if (!text.starts_with("v=0")) throw SdpError(kSyntaxError);
+  std::vector<Description> descriptions(1);
+  while (!text.empty()) {
+    std::string_view line = take_field(text, '\n');
+    if (line.ends_with('\r')) line.remove_suffix(1);
+    if (line.empty()) continue;
+    // The answer repeats parts of lines, which must not add any.
+    if (line.size() < 2 || line[1] != '=' || line.find('\r') != line.npos ||
+        line.find('\0') != line.npos) {
+      throw SdpError(kSyntaxError);
+    }
+    const char type = line[0];
+    line.remove_prefix(2);
+    if (type == 'm') descriptions.push_back(read_media_line(line));
+    if (descriptions.size() - 1 > kMaxSectionCount)
+      throw SdpError(fmt::format("sdp has more than {} media sections", kMaxSectionCount));
+    if (++descriptions.back().line_count > kMaxSectionLineCount)
+      throw SdpError(fmt::format("a section of sdp has more than {} lines", kMaxSectionLineCount));
+    if (type == 'a')
+      descriptions.back().attributes.push_back(
+          {take_field(line, ':'), take_field(line, ' '), line});
+  }
+  return descriptions;
+}
+
+uint32_t parse_number(std::string_view text, std::string_view name, uint32_t maximum) {
   uint32_t value = 0;
-  if (absl::SimpleAtoi(text, &value) && value <= maximum) return value;
+  if (absl::SimpleAtoi({text.data(), text.size()}, &value) && value <= maximum) return value;
   throw SdpError(fmt::format("expected {} from 0 to {}, found {:?}", name, maximum, text));
 }
 
-uint8_t parse_payload_type(const std::string& text) {
+uint8_t parse_payload_type(std::string_view text) {
   return parse_number(text, "a payload type", 127);
 }
 
-void check_identifier(std::string_view name, const std::string& text) {
+void check_identifier(std::string_view name, std::string_view text) {
   const bool is_token = std::ranges::all_of(text, [](char character) {
     return absl::ascii_isalnum(character) || character == '-' || character == '_';
   });
@@ -87,20 +109,29 @@ void check_identifier(std::string_view name, const std::string& text) {
                              kMaxIdentifierSize, text));
 }
 
+// Debian's Abseil has a string view type of its own.
+bool equals_ignoring_case(std::string_view left, std::string_view right) {
+  return absl::EqualsIgnoreCase({left.data(), left.size()}, {right.data(), right.size()});
+}
+
+std::string_view strip_whitespace(std::string_view text) {
+  const absl::string_view stripped = absl::StripAsciiWhitespace({text.data(), text.size()});
+  return {stripped.data(), stripped.size()};
+}
+
 // Returns the value of `name` in an fmtp line (RFC 4855, section 3), or an empty string.
-std::string find_parameter(const std::string& parameters, const char* name) {
-  for (const absl::string_view parameter : absl::StrSplit(parameters, ';')) {
-    const std::pair<absl::string_view, absl::string_view> parts =
-        absl::StrSplit(parameter, absl::MaxSplits('=', 1));
-    if (absl::EqualsIgnoreCase(absl::StripAsciiWhitespace(parts.first), name))
-      return std::string(absl::StripAsciiWhitespace(parts.second));
+std::string_view find_parameter(std::string_view parameters, std::string_view name) {
+  while (!parameters.empty()) {
+    std::string_view parameter = take_field(parameters, ';');
+    if (equals_ignoring_case(strip_whitespace(take_field(parameter, '=')), name))
+      return strip_whitespace(parameter);
   }
   return "";
 }
 
 // RFC 6184, section 8.1. Returns profile_idc and the constraint flags, or 0 for an invalid value.
 uint16_t read_profile_id(const std::string& parameters) {
-  const std::string text = find_parameter(parameters, "profile-level-id");
+  const std::string text(find_parameter(parameters, "profile-level-id"));
   uint32_t value = 0x42000a;
   return text.empty() || (text.size() == 6 && absl::SimpleHexAtoi(text, &value)) ? value >> 8 : 0;
 }
@@ -121,26 +152,26 @@ void select_h264_formats(std::vector<PayloadFormat>& formats) {
   formats.erase(std::unique(first, last, has_same_profile), last);
 }
 
-std::vector<PayloadFormat> read_formats(const sdp_media_t& media) {
-  std::array<std::string, 128> encodings;
-  std::array<std::string, 128> parameters;
-  for (const auto& [type, value] : list_attributes(media.a_attributes, "rtpmap")) {
+std::vector<PayloadFormat> read_formats(const Description& media) {
+  std::array<std::string_view, 128> encodings;
+  std::array<std::string_view, 128> parameters;
+  for (const auto& [_, type, value] : media.list_attributes("rtpmap")) {
     encodings[parse_payload_type(type)] = value;
   }
   std::array<std::optional<uint8_t>, 128> rtx_payload_types;
-  for (const auto& [type, value] : list_attributes(media.a_attributes, "fmtp")) {
+  for (const auto& [_, type, value] : media.list_attributes("fmtp")) {
     parameters[parse_payload_type(type)] = value;
-    if (const std::string original = find_parameter(value, "apt"); !original.empty())
+    if (const std::string_view original = find_parameter(value, "apt"); !original.empty())
       rtx_payload_types[parse_payload_type(original)] = parse_payload_type(type);
   }
   std::vector<PayloadFormat> formats;
-  for (const char* text : list_elements<char>(media.m_payloads)) {
+  for (const std::string_view text : media.formats) {
     const uint8_t type = parse_payload_type(text);
     const auto* codec = std::ranges::find_if(rtp::kCodecs, [&](const rtp::Codec& candidate) {
-      return absl::EqualsIgnoreCase(encodings[type], std::string(candidate.rtp_map));
+      return equals_ignoring_case(encodings[type], candidate.rtp_map);
     });
     if (codec == rtp::kCodecs.end()) continue;
-    PayloadFormat format{codec, type, rtx_payload_types[type], parameters[type]};
+    PayloadFormat format{codec, type, rtx_payload_types[type], std::string(parameters[type])};
     if (codec->has_parameter_sets) {
       const uint16_t profile_id = read_profile_id(format.parameters);
       format.profile = rtp::classify_h264_profile(profile_id >> 8, profile_id);
@@ -165,72 +196,69 @@ std::vector<PayloadFormat> read_formats(const sdp_media_t& media) {
 }
 
 // Adds to `ids`, because a section inherits the session's attributes.
-void read_extension_ids(const osip_list_t& attributes, ExtensionIds& ids) {
-  for (const auto& [key, value] : list_attributes(attributes, "extmap")) {
-    const std::string_view uri = std::string_view(value).substr(0, value.find(' '));
+void read_extension_ids(const Description& description, ExtensionIds& ids) {
+  for (const auto& [_, key, value] : description.list_attributes("extmap")) {
+    const std::string_view uri = value.substr(0, value.find(' '));
     const auto* type = std::ranges::find(kExtensionTypes, uri, &ExtensionType::uri);
     const uint32_t id = parse_number(key.substr(0, key.find('/')), "an extension id", UINT16_MAX);
     if (type != std::end(kExtensionTypes) && id <= UINT8_MAX) ids.*type->id = id;
   }
-  ids.allows_mixed_forms |= !list_attributes(attributes, "extmap-allow-mixed").empty();
+  ids.allows_mixed_forms |= description.has_attribute("extmap-allow-mixed");
 }
 
-std::string describe_first_format(const sdp_media_t& media, const std::string& first_format) {
+std::string describe_first_format(const Description& media, const std::string& first_format) {
   std::string text;
   for (const char* name : {"rtpmap", "fmtp"}) {
-    for (const auto& [type, value] : list_attributes(media.a_attributes, name)) {
+    for (const auto& [_, type, value] : media.list_attributes(name)) {
       if (type == first_format) text += fmt::format("a={}:{} {}\r\n", name, type, value);
     }
   }
-  if (!list_attributes(media.a_attributes, "sctp-port").empty()) text += "a=sctp-port:5000\r\n";
+  if (media.has_attribute("sctp-port")) text += "a=sctp-port:5000\r\n";
   return text;
 }
 
-MediaSection read_section(const sdp_media_t& media, const ExtensionIds& session_extension_ids) {
-  const auto list_values = [&](std::string_view name) {
-    return list_attributes(media.a_attributes, name);
-  };
-  const auto has_attribute = [&](std::string_view name) { return !list_values(name).empty(); };
-  MediaSection section{copy_text(media.m_media), copy_text(media.m_proto),
-                       copy_text(static_cast<char*>(osip_list_get(&media.m_payloads, 0)))};
-  for (const auto& value : list_values("mid")) section.mid = value.first;
+MediaSection read_section(const Description& media, const ExtensionIds& session_extension_ids) {
+  MediaSection section{std::string(media.media), std::string(media.protocol),
+                       std::string(media.formats.front())};
+  for (const Attribute& attribute : media.list_attributes("mid")) section.mid = attribute.key;
   check_identifier("mid", section.mid);
-  section.is_stopped = copy_text(media.m_port) == "0" && !has_attribute("bundle-only");
+  section.is_stopped = media.port == "0" && !media.has_attribute("bundle-only");
   section.first_format_attributes = describe_first_format(media, section.first_format);
   if (section.is_stopped || (section.media != "audio" && section.media != "video")) return section;
 
-  section.can_send = !has_attribute("recvonly") && !has_attribute("inactive");
-  section.can_receive = !has_attribute("sendonly") && !has_attribute("inactive");
-  section.measures_round_trip = std::ranges::any_of(list_values("rtcp-xr"), [](const auto& value) {
-    return value.first.starts_with("rcvr-rtt");
-  });
+  section.can_send = !media.has_attribute("recvonly") && !media.has_attribute("inactive");
+  section.can_receive = !media.has_attribute("sendonly") && !media.has_attribute("inactive");
+  section.measures_round_trip = std::ranges::any_of(
+      media.list_attributes("rtcp-xr"),
+      [](const Attribute& attribute) { return attribute.key.starts_with("rcvr-rtt"); });
   section.formats = read_formats(media);
   std::erase_if(section.formats, [&](const PayloadFormat& format) {
     return (format.codec->kind == TrackKind::kAudio) != (section.media == "audio");
   });
   section.extension_ids = session_extension_ids;
-  read_extension_ids(media.a_attributes, section.extension_ids);
+  read_extension_ids(media, section.extension_ids);
   if (section.formats.empty()) return section;
-  for (const auto& [rid, direction] : list_values("rid")) {
+  for (const auto& [_, rid, direction] : media.list_attributes("rid")) {
     check_identifier("rid", rid);
-    if (direction.starts_with("send")) section.rids.push_back(rid);
+    if (direction.starts_with("send")) section.rids.emplace_back(rid);
   }
   const size_t max_layer_count = section.media == "video" ? kMaxLayerCount : 1;
   if (section.rids.size() > max_layer_count) {
     throw SdpError(fmt::format("section {} has {} simulcast layers; the limit is {}", section.mid,
                                section.rids.size(), max_layer_count));
   }
-  for (const auto& value : list_values("msid")) section.track_id = value.second;
-  for (const auto& value : list_values("ssrc")) {
-    section.ssrcs.push_back(parse_number(value.first, "an SSRC", UINT32_MAX));
+  for (const Attribute& attribute : media.list_attributes("msid"))
+    section.track_id = attribute.value;
+  for (const Attribute& attribute : media.list_attributes("ssrc")) {
+    section.ssrcs.push_back(parse_number(attribute.key, "an SSRC", UINT32_MAX));
   }
   return section;
 }
 
-void read_fingerprint(const osip_list_t& attributes, Offer& offer) {
-  for (const auto& [algorithm, value] : list_attributes(attributes, "fingerprint")) {
-    if (offer.fingerprint.empty() && absl::EqualsIgnoreCase(algorithm, "sha-256")) {
-      offer.fingerprint = absl::AsciiStrToUpper(value);
+void read_fingerprint(const Description& description, Offer& offer) {
+  for (const auto& [_, algorithm, value] : description.list_attributes("fingerprint")) {
+    if (offer.fingerprint.empty() && equals_ignoring_case(algorithm, "sha-256")) {
+      offer.fingerprint = absl::AsciiStrToUpper({value.data(), value.size()});
     }
   }
 }
@@ -244,9 +272,10 @@ std::string format_payload(const PayloadFormat& format, const MediaSection& sect
     text += fmt::format("a=rtcp-fb:{} transport-cc\r\n", type);
   }
   if (format.codec->kind == TrackKind::kVideo) {
-    for (const char* feedback : {"nack", "nack pli", "ccm fir", "goog-remb"}) {
-      text += fmt::format("a=rtcp-fb:{} {}\r\n", type, feedback);
-    }
+    text += fmt::format(
+        "a=rtcp-fb:{0} nack\r\na=rtcp-fb:{0} nack pli\r\na=rtcp-fb:{0} ccm fir\r\n"
+        "a=rtcp-fb:{0} goog-remb\r\n",
+        type);
   }
   if (format.rtx_payload_type) {
     text += fmt::format("a=rtpmap:{0} rtx/{1}\r\na=fmtp:{0} apt={2}\r\n", *format.rtx_payload_type,
@@ -340,28 +369,16 @@ const MediaSection& Offer::get_section(std::string_view mid) const {
 }
 
 Offer parse_offer(const std::string& text) {
-  check_list_sizes(text);
-  sdp_message_t* message = nullptr;
-  if (sdp_message_init(&message) != 0) throw std::bad_alloc();
-  const std::unique_ptr<sdp_message_t, decltype(&sdp_message_free)> owner(message,
-                                                                          sdp_message_free);
-  // The parser looks a few characters ahead without checking for the terminator.
-  const std::string padded_text = text + std::string(8, '\0');
-  if (sdp_message_parse(message, padded_text.c_str()) != 0) {
-    throw SdpError("sdp is not a session description (RFC 8866)");
-  }
-  const auto media_list = list_elements<sdp_media_t>(message->m_medias);
-  if (media_list.empty() || media_list.size() > kMaxSectionCount) {
-    throw SdpError(fmt::format("expected 1 to {} media sections, found {}", kMaxSectionCount,
-                               media_list.size()));
-  }
+  const std::vector<Description> descriptions = split_descriptions(text);
+  if (descriptions.size() == 1)
+    throw SdpError(fmt::format("expected 1 to {} media sections, found 0", kMaxSectionCount));
   Offer offer;
-  read_fingerprint(message->a_attributes, offer);
-  read_extension_ids(message->a_attributes, offer.extension_ids);
+  read_fingerprint(descriptions.front(), offer);
+  read_extension_ids(descriptions.front(), offer.extension_ids);
   const ExtensionIds session_extension_ids = offer.extension_ids;
-  for (const sdp_media_t* media : media_list) {
-    read_fingerprint(media->a_attributes, offer);
-    MediaSection section = read_section(*media, session_extension_ids);
+  for (const Description& media : std::span(descriptions).subspan(1)) {
+    read_fingerprint(media, offer);
+    MediaSection section = read_section(media, session_extension_ids);
     if (std::ranges::count(offer.sections, section.mid, &MediaSection::mid) > 0) {
       throw SdpError(fmt::format("two sections have the mid {}", section.mid));
     }

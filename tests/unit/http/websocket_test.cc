@@ -144,6 +144,20 @@ TEST_F(TlsTest, ServesRequestsBesideStalledAndInvalidHandshakes) {
   EXPECT_THAT(response, testing::EndsWith("\r\n\r\npage"));
 }
 
+TEST_F(TlsTest, BurstOfMessagesArrivesInOrderAcrossKeyUpdates) {
+  start_server({.tls = tls});
+  Client client = open_websocket();
+  const std::shared_ptr<WebSocket> socket = opened_socket.get_future().get();
+  for (const size_t size : {1, 100, 2047, 16'384, 40'000}) {
+    for (char letter = 'a'; letter <= 'h'; ++letter) socket->send_text(std::string(size, letter));
+    ASSERT_EQ(SSL_key_update(client.next_layer().native_handle(), SSL_KEY_UPDATE_REQUESTED), 1);
+    client.write(asio::buffer(std::string(size, 'z')));
+    for (char letter = 'a'; letter <= 'h'; ++letter)
+      ASSERT_TRUE(read_message(client) == std::string(size, letter)) << size;
+    ASSERT_TRUE(read_message(client) == "a:" + std::string(size, 'z')) << size;
+  }
+}
+
 TEST_F(TlsTest, ClosesAStalledHandshake) {
   start_server({.tls = tls, .request_timeout = 100ms});
   EXPECT_TRUE(RawConnection(server->get_port()).wait_for_close());

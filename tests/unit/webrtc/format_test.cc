@@ -26,6 +26,9 @@ TEST(SdpTest, AnswerAcceptsLayersAndAnnouncesStreams) {
 TEST(SdpTest, ErrorsNameTheDefect) {
   const std::array<const char*, 3> cases[] = {
       {"v=0", "", "not a session description"},
+      {"a=mid:1", "a=mid:1\ra=x", "not a session description"},
+      {"a=mid:1", "mid:1", "not a session description"},
+      {"a=mid:1", "a=mid:1\r\nm=audio 9", "has no port, protocol or format"},
       {"sha-256", "sha-1", "no sha-256 fingerprint"},
       {"mid:1", "mid:0", "two sections have the mid 0"},
       {"rtpmap:98", "rtpmap:128", "payload type from 0 to 127"},
@@ -129,7 +132,7 @@ TEST(SrtpTest, RefusesAlteredAndRepeatedPackets) {
   EXPECT_EQ(session.unprotect_packet(repeated), 0);
 }
 
-TEST(SdpTest, RefusesListsThatTheParserNeedsQuadraticTimeFor) {
+TEST(SdpTest, RefusesOversizedSections) {
   const auto repeat_text = [](std::string_view text, size_t count) {
     return fmt::to_string(fmt::join(std::vector(count, text), ""));
   };
