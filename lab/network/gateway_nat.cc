@@ -50,7 +50,8 @@ GatewayNat::Alias& GatewayNat::get_alias(TimePoint now, const SocketAddress& rem
   if (!peer_aliases_.empty()) {
     Alias& oldest = *peer_aliases_.emplace_back(peer_aliases_.front());
     peer_aliases_.pop_front();
-    if (now > oldest.use_time + kBindingTimeout) {
+    if (now > oldest.use_time + kBindingTimeout ||
+        peer_aliases_.size() >= layout_.gateway_mapping_count) {
       aliases_by_target_.erase(std::exchange(oldest.target, remote));
       oldest.node = node;
       return *(aliases_by_target_[remote] = &oldest);

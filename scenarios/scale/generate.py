@@ -236,7 +236,9 @@ def create_webrtc(arguments: argparse.Namespace) -> JsonObject:
                      excluded_from_churn_phases=True),
         create_group("audio", arguments.audio_calls, {"audio_only": 1}, webrtc_share=1)]
     environment = scenario["environment"]
-    environment.update(threads_per_gateway=arguments.gateway_threads, connections_per_gateway=8000)
+    # A call has 5 members with 2 connections each, and a failover can triple a gateway's share.
+    environment.update(threads_per_gateway=arguments.gateway_threads,
+                       connections_per_gateway=min(30 * arguments.calls // gateway_count, 8000))
     if arguments.participant_machines:
         directory_machine_count = math.ceil(20 * share)
         environment.update(
