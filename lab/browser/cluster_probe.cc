@@ -31,42 +31,39 @@ void ClusterProbe::poll_socket(TimePoint now) {
   }
 }
 
-void Failback::handle_departure(TimePoint now, const GatewayEntry& gateway) {
+void Failback::handle_departure(TimePoint now, const std::string& url) {
   move_deadline_.reset();
-  if (!home_.url.empty()) return;
-  home_ = gateway;
+  if (!home_url_.empty()) return;
+  home_url_ = url;
   schedule_probe(now);
 }
 
-std::string Failback::take_target_url(TimePoint now, const GatewayEntry& active,
+std::string Failback::take_target_url(TimePoint now, const std::string& active_url,
                                       const std::string& record) {
-  if (home_.url == active.url) home_ = {};
-  if (home_.url.empty()) {
+  if (home_url_ == active_url) home_url_.clear();
+  if (home_url_.empty()) {
     probe_.reset();
     return {};
   }
-  poll_probe(now, record);
+  poll_probe(now);
   if (move_deadline_ && (!is_anybody_speaking || now >= *move_deadline_)) {
     move_deadline_.reset();
-    return home_.url;
+    return home_url_;
   }
   if (now < probe_time_) return {};
   delay_ = std::min(2 * delay_, kMaxFailbackDelay);
   schedule_probe(now);
-  probe_.emplace(now, page_.network, home_.site == active.site ? active.url : home_.url, record);
+  probe_.emplace(now, page_.network, home_url_, record);
   return {};
 }
 
-void Failback::poll_probe(TimePoint now, const std::string& record) {
+void Failback::poll_probe(TimePoint now) {
   if (!probe_) return;
   probe_->poll_socket(now);
   if (probe_->is_pending()) return;
   const nlohmann::json result = probe_->get_result();
-  const bool is_of_home = probe_->get_url() == home_.url;
   probe_.reset();
-  if (!is_of_home && !result.value("has_room", true))
-    probe_.emplace(now, page_.network, home_.url, record);
-  if (is_of_home && result.value("reaches_cluster", false) && result.value("has_room", false))
+  if (result.value("reaches_cluster", false) && result.value("has_room", false))
     move_deadline_ = now + kMaxPauseWait;
 }
 

@@ -4,7 +4,6 @@
 #include <nlohmann/json.hpp>
 
 #include "base/time.h"
-#include "lab/browser/gateway_list.h"
 #include "lab/browser/network.h"
 
 namespace listcast::browser {
@@ -29,26 +28,26 @@ class ClusterProbe {
   nlohmann::json result_ = nlohmann::json::object();
 };
 
-// Returns a session to the gateway that it had to leave first, from another site or from a gateway
-// that admits no join.
+// Returns a session to the gateway that it had to leave first, once that works and has room.
 class Failback {
  public:
   // `page` outlives the object.
   explicit Failback(Page& page) : page_(page) {}
 
-  void handle_departure(TimePoint now, const GatewayEntry& gateway);
+  void handle_departure(TimePoint now, const std::string& url);
   // Called in each tick with media. Returns the gateway to move to once, and otherwise "".
-  std::string take_target_url(TimePoint now, const GatewayEntry& active, const std::string& record);
+  std::string take_target_url(TimePoint now, const std::string& active_url,
+                              const std::string& record);
 
   bool is_anybody_speaking = false;
 
  private:
-  void poll_probe(TimePoint now, const std::string& record);
+  void poll_probe(TimePoint now);
   void schedule_probe(TimePoint now);
 
   Page& page_;
-  // Its URL is empty while the session is there.
-  GatewayEntry home_;
+  // Empty while the session is there.
+  std::string home_url_;
   TimePoint probe_time_ = kNever;
   Duration delay_ = 40s;
   std::optional<ClusterProbe> probe_;

@@ -23,6 +23,9 @@ constexpr Duration kMaxStandbyRetryInterval = 8s;
 // The pages of a failed gateway replace their standbys at random times within it.
 constexpr Duration kStandbyJitter = 1s;
 constexpr Duration kJoinRetryTimeout = 30s;
+// A refusal costs a full gateway a connection, so its retry time counts once per this much waiting.
+constexpr Duration kJoinBackoffInterval = 2s;
+constexpr double kMaxJoinBackoffFactor = 5;
 // Each exceeds a round trip: the wait for `handover_ready`, and the new gateway's 2 s after
 // `resume`.
 constexpr Duration kHandoverTimeout = 1s;
@@ -294,14 +297,16 @@ void Session::check_timeouts() {
 }
 
 void Session::apply_policy() {
-  if (!active_ || record_.empty()) return;
+  if (!active_ || record_.empty() || !damper_.allows_reaction(tick_time_, active_->liveness))
+    return;
   if (partition_search_ && !partition_search_->is_ongoing(tick_time_)) partition_search_.reset();
   if (partition_search_ && target_url_.empty()) target_url_ = partition_search_->take_target_url();
   if (!is_urgent() && active_->is_joined)
-    target_url_ = failback_.take_target_url(tick_time_, gateways_.get_entry(active_->url), record_);
+    target_url_ = failback_.take_target_url(tick_time_, active_->url, record_);
   const bool has_target = !target_url_.empty();
   const FailoverAction action = policy_.select_action(tick_time_, active_->liveness,
                                                       standby_ ? &standby_->liveness : nullptr);
+  if (action != FailoverAction::kNone) damper_.add_reaction(tick_time_);
   if (action == FailoverAction::kUseStandby) {
     fail_connection(active_, "media_unreachable");
   } else if (action == FailoverAction::kReplaceStandby) {
@@ -348,7 +353,10 @@ void Session::compare_health() {
     active_->send_message({{"type", "heartbeat"}});
     standby_->send_message({{"type", "heartbeat"}});
   }
-  if (action == HealthAction::kMove) fail_connection(active_, "media_unreachable");
+  if (action != HealthAction::kMove || !damper_.allows_reaction(tick_time_, active_->liveness))
+    return;
+  damper_.add_reaction(tick_time_);
+  fail_connection(active_, "media_unreachable");
 }
 
 // The cause is probably at this end, and the gateways that have worked are the nearest. Otherwise
@@ -360,7 +368,7 @@ void Session::open_provisional_standby(const std::string& old_url, bool is_heard
     return std::tuple(!is_heard || url != old_url, url != active_->url,
                       gateways_.get_site(url) == lost_site);
   });
-  open_standby(std::move(urls));
+  open_standby(std::move(urls), lost_site.empty() ? 1 : 2);
   is_standby_provisional_ = true;
 }
 
@@ -391,12 +399,21 @@ void Session::open_connections() {
   activate_connection(std::move(connection), request);
 }
 
-void Session::open_standby(std::vector<std::string> urls) {
+void Session::open_standby(std::vector<std::string> urls, size_t initial_count) {
   standby_renewal_time_ = tick_time_ + kStandbyRenewalInterval;
   is_standby_provisional_ = false;
   standby_.reset();
-  standby_ = create_connection({std::move(urls), kUrgentStagger},
+  standby_ = create_connection({std::move(urls), kUrgentStagger, initial_count},
                                {{"type", "standby"}, {"record", record_}, {"urgent", is_urgent()}});
+}
+
+Duration Session::extend_retry_delay(Duration delay) const {
+  if (!record_.empty() || join_deadline_ == kNever) return delay;
+  const Duration remainder = join_deadline_ - tick_time_;
+  const double factor =
+      std::min(to_seconds(kJoinRetryTimeout - remainder) / to_seconds(kJoinBackoffInterval),
+               kMaxJoinBackoffFactor);
+  return std::max(delay, std::min(from_seconds(to_seconds(delay) * factor), remainder));
 }
 
 void Session::schedule_retry() {
@@ -419,7 +436,8 @@ void Session::fail_connection(Connection& connection, const std::string& code, b
     gateways_.add_failure(tick_time_, failed->url);
   }
   if (failed->retry_delay) {
-    gateways_.postpone_gateway(failed->url, tick_time_ + *failed->retry_delay, is_urgent());
+    gateways_.postpone_gateway(failed->url, tick_time_ + extend_retry_delay(*failed->retry_delay),
+                               is_urgent());
     if (!announcement_.is_null() && record_.empty()) gateways_.add_gateways(announcement_);
   }
   announcement_ = nullptr;
@@ -432,7 +450,7 @@ void Session::fail_connection(Connection& connection, const std::string& code, b
   // The standby's failures must not delay the replacement of a connection that has worked.
   if (failed->is_joined && failed->liveness.is_established) {
     failure_count_ = 0;
-    failback_.handle_departure(tick_time_, gateways_.get_entry(failed->url));
+    failback_.handle_departure(tick_time_, failed->url);
   }
   listener_.handle_gateway_change("");
   early_messages_.clear();
@@ -441,6 +459,7 @@ void Session::fail_connection(Connection& connection, const std::string& code, b
   isolation_.handle_move();
   partition_search_.reset();
   policy_ = {};
+  damper_.handle_move();
   if (record_.empty()) return handle_failed_join(*failed, code);
   if (predecessor_ && !failed->is_joined && code == "draining") {
     // The standby had ended before `resume` arrived, so the predecessor still is the member.

@@ -4,6 +4,7 @@
 #include "lab/browser/gateway_connection.h"
 #include "lab/browser/gateway_list.h"
 #include "lab/browser/leave.h"
+#include "lab/browser/move_damper.h"
 #include "lab/browser/partition_search.h"
 
 namespace listcast::browser {
@@ -97,7 +98,9 @@ class Session {
   void compare_health();
   // `old_url` is that of the previous standby, or empty.
   void open_provisional_standby(const std::string& old_url, bool is_heard);
-  void open_standby(std::vector<std::string> urls);
+  void open_standby(std::vector<std::string> urls, size_t initial_count = 1);
+  // Returns how long to avoid a gateway that has asked for a retry after `delay`.
+  Duration extend_retry_delay(Duration delay) const;
   void schedule_retry();
 
   // With `is_handover`, the connection becomes the predecessor.
@@ -137,6 +140,7 @@ class Session {
   // It was opened because the active connection was suspect, at whichever gateway answered first.
   bool is_standby_provisional_ = false;
   FailoverPolicy policy_;
+  MoveDamper damper_;
   HealthComparison health_comparison_;
   Failback failback_{page_};
   Isolation isolation_;

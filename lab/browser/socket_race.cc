@@ -12,7 +12,7 @@ SocketRace::SocketRace(TimePoint now, Network& network, const Candidates& candid
       stagger_(candidates.stagger),
       waiting_urls_(candidates.urls.begin(), candidates.urls.end()) {
   waiting_urls_.resize(std::min(waiting_urls_.size(), kMaxCandidateCount));
-  start_attempt(now);
+  for (size_t index = 0; index < candidates.initial_count; ++index) start_attempt(now);
 }
 
 void SocketRace::start_attempt(TimePoint now) {

@@ -19,6 +19,8 @@ struct Candidates {
   std::vector<std::string> urls;
   // For this long, each gateway is ahead of the next.
   Duration stagger{};
+  // So many start at once.
+  size_t initial_count = 1;
 };
 
 // Opens a WebSocket to the first gateway that answers. Times are those of the session's ticks.

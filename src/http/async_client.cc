@@ -148,7 +148,8 @@ class AsyncClient::Implementation {
 
   awaitable<void> open_websocket(Url url, milliseconds timeout, WebSocketHandler handle_open,
                                  ErrorHandler handle_error) {
-    std::shared_ptr<Stream> stream = co_await open_stream(url, timeout);
+    std::shared_ptr<Stream> stream =
+        co_await open_stream(url, std::min(timeout, kMaxWebSocketHandshakeTimeout));
     request_websocket_session(std::move(stream), url, std::move(handle_open),
                               std::move(handle_error), timeout);
   }

@@ -129,7 +129,8 @@ class Session : public std::enable_shared_from_this<Session> {
           std::shared_ptr<std::atomic<bool>> is_authorized = std::make_shared<std::atomic<bool>>())
       : stream_(std::move(stream)), is_authorized_(std::move(is_authorized)), websocket_(*stream_) {
     stream_->clear_timeout();
-    websocket_.set_option(websocket::stream_base::timeout{idle_timeout, idle_timeout, true});
+    websocket_.set_option(websocket::stream_base::timeout{
+        std::min(idle_timeout, kMaxWebSocketHandshakeTimeout), idle_timeout, true});
     websocket_.set_option(websocket::stream_base::decorator(
         [](websocket::response_type& response) { response.set("Server", "Listcast"); }));
     // Beast's own limit would close the connection before the application can say why.

@@ -7,6 +7,9 @@
 
 namespace listcast::http {
 
+// Of the opening and of the closing. A peer that has stalled keeps its socket no longer.
+inline constexpr std::chrono::milliseconds kMaxWebSocketHandshakeTimeout{10'000};
+
 // Answers the upgrade `request`, and serves the connection until it is closed or has been silent
 // for `idle_timeout` despite a ping. It then releases `stream`.
 void start_websocket_session(const std::shared_ptr<Connection>& connection, HttpRequest request,

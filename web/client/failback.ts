@@ -5,57 +5,41 @@ const INITIAL_DELAY_MS = 40_000;
 const MAX_DELAY_MS = 600_000;
 const MAX_PAUSE_WAIT_MS = 10_000;
 
-interface Location {
-  url: string;
-  site: string;
-}
-
 /**
- * Returns a room to the gateway that it had to leave first, once that works and has room. A move
- * interrupts the media for about 0.1 s, so the room returns only from another site or from a
- * gateway that admits no join, and in a pause of the speech if there is one.
+ * Returns a room to the gateway that it had to leave first, once that works and has room. The new
+ * connection starts with an empty jitter buffer, so the move waits for a pause of the speech.
  */
 export class Failback {
   isAnybodySpeaking = false;
-  private home?: Location;
+  private homeUrl?: string;
   private probeTimeMs = Infinity;
   private delayMs = INITIAL_DELAY_MS;
   // Set while a return waits for a pause.
   private moveDeadlineMs?: number;
 
-  handleDeparture(nowMs: number, gateway: Location): void {
+  handleDeparture(nowMs: number, url: string): void {
     this.moveDeadlineMs = undefined;
-    if (this.home) return;
-    this.home = gateway;
+    if (this.homeUrl) return;
+    this.homeUrl = url;
     this.scheduleProbe(nowMs);
   }
 
   /** Call it in each tick in which the room has media. Returns the gateway to move to, once. */
-  takeTargetUrl(nowMs: number, active: Location, record: string): string | undefined {
-    if (this.home?.url === active.url) this.home = undefined;
-    const { home, moveDeadlineMs } = this;
-    if (!home) return undefined;
+  takeTargetUrl(nowMs: number, activeUrl: string, record: string): string | undefined {
+    if (this.homeUrl === activeUrl) this.homeUrl = undefined;
+    const { homeUrl, moveDeadlineMs } = this;
+    if (!homeUrl) return undefined;
     if (moveDeadlineMs !== undefined && (!this.isAnybodySpeaking || nowMs >= moveDeadlineMs)) {
       this.moveDeadlineMs = undefined;
-      return home.url;
+      return homeUrl;
     }
     if (nowMs < this.probeTimeMs) return undefined;
     this.delayMs = Math.min(2 * this.delayMs, MAX_DELAY_MS);
     this.scheduleProbe(nowMs);
-    void this.compareGateways(nowMs, home, active, record);
+    void probeCluster(homeUrl, record).then((result) => {
+      if (result?.reaches_cluster && result.has_room) this.moveDeadlineMs = nowMs + MAX_PAUSE_WAIT_MS;
+    });
     return undefined;
-  }
-
-  private async compareGateways(
-    nowMs: number,
-    home: Location,
-    active: Location,
-    record: string,
-  ): Promise<void> {
-    if (home.site === active.site && (await probeCluster(active.url, record))?.has_room !== false)
-      return;
-    const result = await probeCluster(home.url, record);
-    if (result?.reaches_cluster && result.has_room) this.moveDeadlineMs = nowMs + MAX_PAUSE_WAIT_MS;
   }
 
   private scheduleProbe(nowMs: number): void {

@@ -8,6 +8,7 @@ import { Isolation } from "./isolation.js";
 import { JoinAttempts } from "./join_attempts.js";
 import { cancelJoin, Leave, sendLeaveBeacons } from "./leave.js";
 import { FailoverPolicy } from "./liveness.js";
+import { MoveDamper } from "./move_damper.js";
 import { PartitionSearch } from "./partition_search.js";
 import { ListcastError } from "./protocol.js";
 import type { BrowserMessage, GatewayMessage, JoinParameters } from "./protocol.js";
@@ -80,6 +81,7 @@ export class GatewaySession {
   active?: GatewayConnection;
   private standby?: GatewayConnection;
   private policy = new FailoverPolicy();
+  private readonly damper = new MoveDamper();
   private isolation = new Isolation();
   private partitionSearch?: PartitionSearch;
   private readonly healthComparison = new HealthComparison();
@@ -266,14 +268,15 @@ export class GatewaySession {
   private applyPolicy(): void {
     const { active, standby } = this;
     const { nowMs } = this.ticker;
-    if (!active || !this.record) return;
+    if (!active || !this.record || !this.damper.allowsReaction(nowMs, active.liveness)) return;
     if (!this.partitionSearch?.isOngoing(nowMs)) this.partitionSearch = undefined;
     this.targetUrl ??= this.partitionSearch?.takeTargetUrl();
     if (active.media.takeRenewalRequest()) this.targetUrl ??= active.url;
     if (!this.isUrgent() && active.isJoined)
-      this.targetUrl = this.failback.takeTargetUrl(nowMs, this.gateways.getEntry(active.url), this.record);
+      this.targetUrl = this.failback.takeTargetUrl(nowMs, active.url, this.record);
     const { targetUrl } = this;
     const action = this.policy.selectAction(nowMs, active.liveness, standby?.liveness);
+    if (action !== "none") this.damper.addReaction(nowMs);
     if (action === "use_standby") {
       active.reportFailure("media_unreachable", "no media arrives, while another connection works");
     } else if (action === "replace_standby") {
@@ -305,8 +308,9 @@ export class GatewaySession {
     const action = this.healthComparison.selectAction(nowMs, active.liveness, standby.liveness);
     if (action === "ask_standby")
       [active, standby].forEach((connection) => connection.sendMessage({ type: "heartbeat" }));
-    if (action === "move")
-      active.reportFailure("media_unreachable", "it is slow, has no relay or receives nothing");
+    if (action !== "move" || !this.damper.allowsReaction(nowMs, active.liveness)) return;
+    this.damper.addReaction(nowMs);
+    active.reportFailure("media_unreachable", "it is slow, has no relay or receives nothing");
   }
 
   /**
@@ -326,7 +330,8 @@ export class GatewaySession {
       .listUrlsAcrossSites()
       .sort((first, second) => rankUrl(first) - rankUrl(second));
     const urls = new Set([...(isHeard ? [oldStandby.url] : []), active.url, ...otherUrls]);
-    this.openStandby([...urls], record);
+    // The nearer of the two wins if both answer.
+    this.openStandby([...urls], record, lostSite !== undefined);
     this.provisionalStandby = this.standby;
   }
 
@@ -381,10 +386,10 @@ export class GatewaySession {
     }
   }
 
-  private openStandby(urls: string[], record: string): void {
+  private openStandby(urls: string[], record: string, startsTwo = false): void {
     this.standbyRenewalTimeMs = this.ticker.nowMs + STANDBY_RENEWAL_INTERVAL_MS;
     const request = { type: "standby", record, urgent: this.isUrgent() } as const;
-    const connection = this.createConnection({ urls, staggerMs: URGENT_STAGGER_MS }, request);
+    const connection = this.createConnection({ urls, staggerMs: URGENT_STAGGER_MS, startsTwo }, request);
     if (connection instanceof ListcastError) this.scheduleRetry();
     else this.standby = connection;
   }
@@ -522,7 +527,8 @@ export class GatewaySession {
     this.needsTurn ||= error.code === "media_unreachable" && !connection.liveness.isEstablished;
     const { url, retryDelayMs } = connection;
     if (retryDelayMs !== undefined) {
-      this.gateways.postponeGateway(url, retryDelayMs, connection === this.active || this.isUrgent());
+      const delayMs = this.record ? retryDelayMs : this.joinAttempts.extendRetryDelay(retryDelayMs);
+      this.gateways.postponeGateway(url, delayMs, connection === this.active || this.isUrgent());
       const { announcement } = this;
       if (announcement && !this.record)
         this.gateways.addGateways(url, announcement.gateway, announcement.gateways);
@@ -542,7 +548,7 @@ export class GatewaySession {
       // The standby's failures must not delay the replacement of a connection that has worked.
       if (connection.isJoined && connection.liveness.isEstablished) {
         this.failureCount = 0;
-        this.failback.handleDeparture(this.ticker.nowMs, this.gateways.getEntry(url));
+        this.failback.handleDeparture(this.ticker.nowMs, url);
       }
       return this.handleActiveFailure(connection.url, error);
     }
@@ -559,6 +565,7 @@ export class GatewaySession {
     this.isolation.handleMove();
     this.partitionSearch = this.targetUrl = undefined;
     this.policy = new FailoverPolicy();
+    this.damper.handleMove();
     this.lastError = error;
     this.isRemoved = ["removed", "replaced"].includes(error.code);
     const isRetryable = RETRYABLE_CODES.includes(error.code);

@@ -9,6 +9,9 @@ const CONCLUSIVE_CODES = ["removed", "replaced", "negotiation_failed"];
 const MAX_SITE_COUNT_WITHOUT_DIRECTORY = 3;
 // Of a join that gateways have refused for their load.
 const RETRY_TIMEOUT_MS = 30_000;
+// A refusal costs a full gateway a connection, so its retry time counts once per this much waiting.
+const BACKOFF_INTERVAL_MS = 2000;
+const MAX_BACKOFF_FACTOR = 5;
 
 /** The failed attempts of one `connect`. Each gateway gets one, and a full one more. */
 export class JoinAttempts {
@@ -47,6 +50,13 @@ export class JoinAttempts {
       nowMs < this.retryDeadlineMs &&
       this.sitesWithoutDirectory.size < MAX_SITE_COUNT_WITHOUT_DIRECTORY
     );
+  }
+
+  /** Returns how long to avoid a gateway that has asked for a retry after `delayMs`. */
+  extendRetryDelay(delayMs: number): number {
+    const remainingMs = this.retryDeadlineMs - this.getTimeMs();
+    const factor = Math.min((RETRY_TIMEOUT_MS - remainingMs) / BACKOFF_INTERVAL_MS, MAX_BACKOFF_FACTOR);
+    return Math.max(delayMs, Math.min(delayMs * factor, remainingMs));
   }
 
   /** Returns what `connect` throws after `lastError`. A refusal means that nothing took effect. */

@@ -11,6 +11,8 @@ export interface Candidates {
   urls: string[];
   /** For this long, each gateway is ahead of the next. */
   staggerMs: number;
+  /** The first two start at once. */
+  startsTwo?: boolean;
   /** Lets a load balancer choose the gateway. */
   omitsNames?: boolean;
 }
@@ -48,6 +50,7 @@ export class SocketRace {
   ) {
     this.waitingUrls = candidates.urls.slice(0, MAX_CANDIDATE_COUNT);
     this.startAttempt();
+    if (candidates.startsTwo) this.startLaterAttempt();
   }
 
   handleTick(): void {
@@ -60,16 +63,19 @@ export class SocketRace {
       if (next && isBlocking) next.startTimeMs = nowMs;
       return this.failAttempt(oldest, `nothing has arrived for ${timeoutMs} ms`);
     }
-    if (nowMs < this.nextStartTimeMs) return;
+    if (nowMs >= this.nextStartTimeMs) this.startLaterAttempt();
+  }
+
+  close(): void {
+    this.attempts.forEach((attempt) => this.removeAttempt(attempt)?.close());
+  }
+
+  private startLaterAttempt(): void {
     try {
       this.startAttempt();
     } catch {
       // That URL's error is reported when it is the first.
     }
-  }
-
-  close(): void {
-    this.attempts.forEach((attempt) => this.removeAttempt(attempt)?.close());
   }
 
   private startAttempt(): void {

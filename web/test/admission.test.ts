@@ -33,7 +33,7 @@ test("a join fails with gateway_full after 30 s of refusals", async () => {
   const result = startJoin(service);
   deepEqual(await service.runWith(result, 29_000), "pending");
   deepEqual(await service.runWith(result, 4000), "gateway_full");
-  deepEqual(service.listMessages("join").length <= 16, true);
+  deepEqual(service.listMessages("join").length <= 8, true);
 });
 
 test("a disconnect ends the wait for a full gateway", async () => {

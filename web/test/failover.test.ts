@@ -164,3 +164,20 @@ test("a handover to a standby that has just ended continues at the previous gate
   deepEqual([service.room.gateway, service.listMessages("hand_over").length], ["a2", 2]);
   deepEqual(service.listMessages("resume").map(({ handover }) => handover), [true]);
 });
+
+test("gateways that stall by turns make the room move rarely, and a failure is still left", async () => {
+  const service = new FakeService(2);
+  await service.connectRoom();
+  for (let round = 0; round < 20; ++round) {
+    const gateway = service.getGateway(`a${round % 2}`);
+    gateway.link = "silent";
+    await service.clock.runFor(700);
+    gateway.link = "up";
+    await service.clock.runFor(1100);
+  }
+  deepEqual(service.listMessages("resume").length <= 3, true);
+  const name = service.room.gateway;
+  service.getGateway(name).link = "silent";
+  await service.clock.runFor(2900);
+  deepEqual([service.room.gateway === name, service.room.state], [false, "connected"]);
+});

@@ -146,19 +146,17 @@ test("the room returns to its site once its first gateway has room", async () =>
   deepEqual([service.room.gateway, service.listMessages("resume").length], ["a0", 2]);
 });
 
-test("within a site, the room returns only from a full gateway, and in a pause", async () => {
+test("within a site, the room returns with a handover, in a pause of the speech", async () => {
   const service = new FakeService(2);
   await leaveFirstGateway(service, "a1");
-  await service.clock.runFor(61_000);
   const [home, active] = [service.getGateway("a0"), service.getGateway("a1")];
-  active.refusedRequests = ["join"];
   active.sendMessage({ type: "speakers", member_ids: [2] });
   while (!home.receivedMessages.some(({ type }) => type === "probe")) await service.clock.runFor(1000);
   await service.clock.runFor(5000);
   deepEqual(service.room.gateway, "a1");
   active.sendMessage({ type: "speakers", member_ids: [] });
   await service.clock.runFor(1000);
-  deepEqual(service.room.gateway, "a0");
+  deepEqual([service.room.gateway, service.listMessages("hand_over").length], ["a0", 1]);
 });
 
 test("a complete call leaves its partition only after the saved roster has changed", async () => {
