@@ -41,6 +41,10 @@ class ConnectionTable {
                                                  std::make_shared<ConnectionCounts>())
       : max_count_(max_count), counts_(std::move(counts)) {}
 
+  // Of the whole gateway's limit. At 1 it admits no further connection.
+  double get_used_share() const {
+    return static_cast<double>(count_entries(/*is_leave=*/false)) / max_count_;
+  }
   // Whether the identity of `key` has an active connection, which a new one would only replace.
   bool has_member(const Key& key) const { return has_entry({key.call, key.identity}, false); }
   // Makes sure that `admit_connection` will find room, so that no saved join is refused. Returns

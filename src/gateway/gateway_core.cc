@@ -165,6 +165,7 @@ size_t GatewayCore::count_calls() const {
 }
 
 GatewayStatus GatewayCore::get_status() const {
+  const double connection_share = resources_->connections.get_used_share();
   GatewayStatus status{
       .config = resources_->config,
       .is_draining = drain_pacer_ != nullptr,
@@ -172,8 +173,9 @@ GatewayStatus GatewayCore::get_status() const {
       .counters = resources_->counters,
       .error_counts = resources_->error_counts,
       .load = load_meter_.get_load(),
+      .limit_utilization = resources_->admission.get_limit_utilization(connection_share),
       .overload = resources_->admission.find_overload(),
-      .admits_joins = !resources_->admission.check_request(RequestClass::kJoin, 0)};
+      .admits_joins = connection_share < 1 && !resources_->admission.check_request(RequestClass::kJoin, 0)};
   for (const auto& [id, session] : sessions_) {
     status.member_count += session->is_member();
     status.standby_count += session->is_standby();

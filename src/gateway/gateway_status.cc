@@ -21,12 +21,14 @@ GatewayStatus combine_statuses(std::span<const GatewayStatus> statuses) {
     total.counters += status.counters;
     for (const auto& [code, count] : status.error_counts) total.error_counts[code] += count;
     total.load.utilization += status.load.utilization;
+    total.limit_utilization += status.limit_utilization;
     if (!total.overload) total.overload = status.overload;
     total.admits_joins |= status.admits_joins;
     total.update_time = std::min(total.update_time, status.update_time);
   }
   total.thread_count = statuses.size();
   total.load = {total.load.utilization * (1.0 / total.thread_count)};
+  total.limit_utilization /= total.thread_count;
   return total;
 }
 
@@ -49,7 +51,7 @@ nlohmann::json describe_status(const GatewayStatus& status) {
       {"draining", status.is_draining},
       {"member_count", status.member_count},
       {"standby_count", status.standby_count},
-      {"utilization", status.load.utilization.total},
+      {"utilization", status.limit_utilization},
       {"processor_count", status.thread_count},
       {"host_processor_count", ::get_nprocs()},
       {"admits_joins", status.admits_joins},
@@ -65,6 +67,9 @@ void write_metrics(const GatewayStatus& status, admin::MetricsWriter& writer) {
   writer.add_gauge("listcast_gateway_full", "1 while the load admits no join.",
                    !status.admits_joins);
   writer.add_gauge("listcast_gateway_utilization_ratio",
+                   "The load against the nearest limit. Joins are refused from 0.85.",
+                   status.limit_utilization);
+  writer.add_gauge("listcast_gateway_cpu_ratio",
                    "The media threads' used share of their processor time.",
                    status.load.utilization.total);
   writer.add_gauge("listcast_gateway_threads", "Media threads.", status.thread_count);

@@ -24,6 +24,8 @@ struct GatewayStatus {
   webrtc::Counters counters;
   std::map<std::string_view, uint64_t> error_counts;
   Load load;
+  // See Admission::get_limit_utilization.
+  double limit_utilization = 0;
   // Why the gateway sheds video or delays audio.
   std::optional<std::string> overload;
   bool admits_joins = true;

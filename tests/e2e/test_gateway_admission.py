@@ -122,3 +122,14 @@ def test_drain_notices_are_paced(cluster: Cluster) -> None:
         return notice_count == member_count
 
     wait_until(check_notice_count)
+
+
+def test_gateway_at_its_connection_limit_counts_as_fully_loaded(cluster: Cluster) -> None:
+    cluster.stop_node(FIRST)
+    cluster.start_node(FIRST, "--max-connections=2")
+    cluster.wait_until_ready()
+    connections = [join_call(cluster, identity) for identity in ("ann", "bob")]
+    for connection in connections:
+        connection.read_message("joined")
+    wait_until(lambda: read_metric(cluster, "full") == 1)
+    assert cluster.fetch_json(FIRST, "/v1/status")["utilization"] >= 0.85
