@@ -1,7 +1,7 @@
 # Repair between a gateway and a browser
 
 Release 0.3.0 concealed audio at the full loss rate, froze 55 times a minute at 10% loss, and froze for good when Chromium paused a
-simulcast layer. The cases (B to F) and the final figures are in [docs/gateway.md](../docs/gateway.md#call-quality). All runs here are measured,
+simulcast layer. The cases (B to F) and the final figures are in [docs/gateway.md](../docs/gateway-media.md#call-quality). All runs here are measured,
 last 40 s each, and shared 32 cores with builds at a load average of 30 to 120. The link emulator's timer error was 3 to 75 ms at p99.
 
 ## Audio

@@ -43,7 +43,7 @@ is longer than its uplink and the downlink together keep a packet. A one-way par
 Video was exempt at first, since it starts at a keyframe. That was wrong once whole calls moved together: in 1 of 300 simulator seeds, a sender that had just moved
 sent a keyframe, which the receiver got at its old gateway and, 100 ms later, at its new one. Video now follows the same rule, and the sender requests a keyframe when it learns of the move.
 
-**A planned move still loses 2 to 9 packets per flow** (simulated), because the browser closes one connection before the next one carries media. Two designs were considered and not built.
+**A planned move still lost 2 to 9 packets per flow** (simulated), because the browser closed one connection before the next one carried media. Two designs were considered, and [a third](lossless-gateway-moves.md) was built.
 
 | Design | Result | Needs |
 |---|---|---|

@@ -39,7 +39,7 @@ With the simulator's `gateway_faults` profile, a gap over 1 s occurred in about 
 
 The first version returned every browser to the call's first gateway once that was healthy again. A planned move loses 2 to 9 packets of
 each flow, and 10 of 140 seeds then failed the check of delivery after recovery. A browser now returns only from another site, or from a
-full gateway, and waits up to 10 s for a pause in speech. No seed of 82 failed that check. Within a site, load returns as calls end.
+full gateway, and waits up to 10 s for a pause in speech. No seed of 82 failed that check. Since [moves lose nothing](lossless-gateway-moves.md), every browser returns again.
 
 ## Results
 

@@ -89,8 +89,9 @@ std::optional<Admission::Refusal> Admission::check_request(RequestClass request_
 double Admission::get_limit_utilization(double connection_share) const {
   const double failover_load =
       predict_failover_load(0, std::max(state_.standby_count, state_.member_count));
-  return std::max(state_.load.utilization.total,
-                  kMaxJoinUtilization * std::max(connection_share, failover_load / kMaxJoinFailoverLoad));
+  return std::max(
+      state_.load.utilization.total,
+      kMaxJoinUtilization * std::max(connection_share, failover_load / kMaxJoinFailoverLoad));
 }
 
 void Admission::add_member() {

@@ -69,8 +69,8 @@ class Admission {
   std::optional<std::string> find_overload() const;
   // `waiting_job_count` is the result of HandshakeWorker::count_waiting_jobs for `request_class`.
   std::optional<Refusal> check_request(RequestClass request_class, size_t waiting_job_count) const;
-  // Returns the share of the nearest limit of joins, scaled so that joins are refused at the same value
-  // as for processor time. `connection_share` is that of the gateway's connections.
+  // Returns the share of the nearest limit of joins, scaled so that joins are refused at the same
+  // value as for processor time. `connection_share` is that of the gateway's connections.
   double get_limit_utilization(double connection_share) const;
   // Both count a connection until the next set_state includes it.
   void add_member();

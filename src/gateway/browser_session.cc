@@ -293,7 +293,8 @@ void BrowserSession::handle_tick() {
   check_timeouts();
   if (state_ == State::kQueued) start_join();
   if (auto result = state_ == State::kProbing ? probe_->poll_result(now_) : std::nullopt) {
-    result->has_room = resources_.health.get_health() < Health::kSlow && resources_.connections.get_used_share() < 1 &&
+    result->has_room = resources_.health.get_health() < Health::kSlow &&
+                       resources_.connections.get_used_share() < 1 &&
                        !resources_.admission.check_request(RequestClass::kJoin, 0);
     send_event(*result);
     close_session();

@@ -175,7 +175,8 @@ GatewayStatus GatewayCore::get_status() const {
       .load = load_meter_.get_load(),
       .limit_utilization = resources_->admission.get_limit_utilization(connection_share),
       .overload = resources_->admission.find_overload(),
-      .admits_joins = connection_share < 1 && !resources_->admission.check_request(RequestClass::kJoin, 0)};
+      .admits_joins =
+          connection_share < 1 && !resources_->admission.check_request(RequestClass::kJoin, 0)};
   for (const auto& [id, session] : sessions_) {
     status.member_count += session->is_member();
     status.standby_count += session->is_standby();

@@ -52,7 +52,10 @@ void Process::resume_process() {
   state_ = State::kRunning;
   run_start_time_ = world_.get_time();
   if (world_.draw_chance(0.5)) handle_timeout();
-  for (const auto& input : std::exchange(paused_inputs_, {})) input();
+  for (const auto& input : std::exchange(paused_inputs_, {})) {
+    // The end of a drain kills the process.
+    if (state_ == State::kRunning) input();
+  }
   update_timer();
 }
 

@@ -1,0 +1,54 @@
+# Moving a browser between gateways without loss
+
+## Problem
+
+A drain or a return closed one connection before the next carried media. Every flow lost 2 to 9 packets, and every video waited for a keyframe. Halving a site must lose none.
+
+A lossless move has to solve three things. A relay delivers a member's packets to one session. The new connection has a new decoder, which needs a keyframe. And the
+two connections have no common order.
+
+## Options
+
+| Design | Assessment |
+|---|---|
+| The old gateway stops and records its positions; the new one requests the rest from the senders' histories | Not built. The packets up to the keyframe would arrive, but at a decoder that cannot use them, so the lab would pass while the picture freezes. Members of one gateway keep no history. |
+| The same, with the cut at a keyframe that the old gateway requests first | Not built. Each video stalls until the slowest sender's keyframe, which is the old freeze. |
+| Senders address both hosts, and switch each track | Not built. It changes the router's path of every packet and the control channel, and senders of 0.5.0 would not follow. |
+| The relay copies to the displaced session | Not built. It misses senders on the new gateway, and moves between sites. |
+| An ICE restart of the same `RTCPeerConnection`, with the SRTP and stream state in the record | Not built. It would also keep the encoder and its bandwidth estimate, but needs the whole WebRTC state serialized, and a path between the gateways for what is in flight. |
+| **The new gateway passes to the old one whatever precedes its start of each track** | **Chosen.** The new host already discards exactly those packets (`TrackStart`), and the old one's reorder buffer removes duplicates. Senders need no change. |
+
+The path between the gateways goes through the relays, the only one that is known to work: direct ports may be filtered, and a shared URL does not reach a draining gateway.
+The old gateway lists the member's *alias* (its id with the top bit) under the same ticket. That gives it an address, and lets it send as the member until the browser has
+switched its senders. The relay's part is three lines. The records keep their media class: control records are policed to 4 Mbit/s, and would overtake the video.
+
+Order comes from one *barrier* per track and direction. The new gateway holds the track's first packets until the old one has echoed a request, 10 ms after it arrived. By the triangle
+inequality, everything earlier has then been sent. The page also ends a track on the old connection when the new one delivers it, so a fault during the move costs packets and never order.
+
+## What the simulator found
+
+`listcast-sim --gateways --profile drains` requires that no packet is lost. Each row is one change.
+
+| Failing seeds | Cause, and the change |
+|---|---|
+| 14 of 100 | The first version |
+| 8 of 200 | A second copy of audio reached the old gateway through a relay to which the new one was not attached yet. The barrier now carries the first sequence number, and the echo the old gateway's next one. And a standby had drained just before `resume`: the page now stays with the old gateway. |
+| 1 of 500 | In a large call, the notice that skips earlier epochs does not fit the packet for all receivers, so some waited for a repair. A receiver now infers it. **This also lengthened failovers.** And a second move within 3 s used a stale record: a handover now issues a current one, with the old expiry. |
+| 4 of 800, and 23 with a gap of 0.43 s | The new gateway preferred a relay that had just drained, and waited 333 ms for it. A resumed member now waits 50 ms. **This also cost every failover after a machine's loss.** Sending through the old gateway's relay instead was worse: a record that is queued before the handshake precedes the member list. |
+| 1 of 800 | The messages now use any established session, and the echo returns there. That seed lost nothing that was expected: the lab's label named the new connection before the packets used it. |
+
+With `--profile faulty_drains`, 7 of 300 seeds broke the order until the page ended the old track, and one repeated audio: a direct session survived at the old gateway.
+It now closes those, and without an echo the new gateway discards the audio that it has held for 400 ms.
+
+## Results
+
+RESULTS
+
+`test_browser_handover.py` numbers the encoded frames of two Chromium pages across connections. It passed four runs of four, and failed on the commit before.
+
+## Left
+
+- The new encoder starts at 700 kbit/s, and the new jitter buffer empty. Only the ICE restart above would avoid both.
+- A video that sends no keyframe within 2 s, as after a reordered one, starts with a gap, as before.
+- A move for `slow`, `no_relay` or an isolation has no handover, since the old gateway would delay it.
+- LiveKit's clients have one connection, so they cannot overlap.

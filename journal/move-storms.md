@@ -1,0 +1,33 @@
+# Pages that make an overload worse
+
+## Problem
+
+On machines that lost 15 to 45% of their CPU time, 39,800 pages made 4,109 moves in 15 s without a fault, and the cluster never recovered ([where-the-time-goes.md](where-the-time-goes.md)).
+A gateway that stalls for 0.4 s is left. Each move, and each new connection that a page opens when both of its gateways are silent, costs handshakes, which cause the next stall.
+
+The reproduction on simulated time has 250 muted browsers in five sites, each of which stalls for 0.7 s in every 1.5 s, for 20 s.
+
+| Rule | Moves | In the last 10 s |
+|---|---|---|
+| None | 1,304 | 695 |
+| From the second reaction in a row, wait 0.5, 1 and then 2 s | 134 | 1 |
+| The same from the third (**chosen**) | 285 | 4 |
+
+The second rule delayed a page whose next gateway lost its relays 3 s after the first. Two failures in a row are plausible, as when a site's machines die one after another.
+
+| Not built | Why |
+|---|---|
+| A longer timeout for a few seconds after each move | It expires while the stalls continue, so a page still moves every few seconds. The level must persist while faults recur, also those that it has made harmless. |
+| A timeout from the measured stalls of both connections | A page closes the connection that it leaves, and so never sees that stall end. |
+| A token bucket of moves | Any rate that serves failures 5 s apart is the storm's own rate. |
+
+The level resets after 4 s without a fault, and falls by one every 20 s, so a page can still escape to a healthy gateway. A real failure during such a period costs up to 2 s more.
+
+## Other changes
+
+| Change | Gain |
+|---|---|
+| When both connections are silent, the page tries another site at once, and not 200 ms after its own gateway | A site's loss: 857 to 657 ms at the median, 1,050 to 841 ms at worst (simulated, 104 browsers) |
+| A refused join multiplies the retry time by its waiting time in units of 2 s, up to 5 | At most 8 attempts per gateway in 30 s, instead of 16 |
+| A WebSocket's opening and closing handshakes end after 10 s | The lab's pages had kept abandoned sockets to stalled gateways for 24 hours. Not measured. |
+| A page returns to its first gateway also within a site | Survivors no longer keep a failed machine's load until its calls end. This became possible with the [handover](lossless-gateway-moves.md). |
