@@ -27,6 +27,7 @@ endif()
 
 add_compile_options(-Werror)
 listcast_add_subdirectories(src/* web emulation lab)
+add_dependencies(listcast link_emulator)
 include(cmake/profile.cmake)
 if(BUILD_TESTING)
   enable_testing()

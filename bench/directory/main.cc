@@ -214,7 +214,7 @@ class Benchmark {
   void time_restart(const char* name) {
     const TimePoint start_time = io::read_clock();
     nodes_.start_node(0);
-    nodes_.wait_until_ready(0);
+    nodes_.wait_until_ready();
     fmt::print("{}: {:.2f} s\n", name, to_seconds(io::read_clock() - start_time));
   }
 

@@ -10,7 +10,7 @@
 #include "io/clock.h"
 #include "lab/network/batch_sender.h"
 #include "lab/network/socket_group.h"
-#include "lab/nodes/directory_start.h"
+#include "launch/cluster_startup.h"
 
 namespace listcast::bench {
 namespace {
@@ -43,20 +43,15 @@ NodeGroup::NodeGroup(uint32_t node_count, uint32_t replica_count, Duration round
     });
   }
   const std::filesystem::path& path = directory_.get_path();
-  const lab::NodeSettings settings{io::get_executable_path().replace_filename("listcast"),
-                                   path / "cluster.toml", path / "keys.toml", path, path};
-  cluster::save_cluster_config(settings.cluster_file, cluster_.config);
-  cluster::save_cluster_keys(settings.keys_file, cluster_.keys);
+  const lab::NodeSettings settings{{io::get_executable_path().replace_filename("listcast"),
+                                    path / "cluster.toml", path / "keys.toml", path},
+                                   path};
+  cluster::save_cluster_config(settings.paths.cluster_file, cluster_.config);
+  cluster::save_cluster_keys(settings.paths.keys_file, cluster_.keys);
   for (const cluster::DirectoryNode& node : cluster_.config.directories) {
     processes_.emplace_back(settings, "directory", node.name).start_process();
   }
-  const TimePoint end = io::read_clock() + kReadinessTimeout;
-  for (size_t ready_count = 0; ready_count < node_count; std::this_thread::sleep_for(20ms)) {
-    if (io::read_clock() > end) throw std::runtime_error("the new directory is not ready");
-    ready_count = 0;
-    for (size_t index = 0; index < node_count; ++index)
-      ready_count += lab::advance_directory_start(make_admin_client(cluster_, index)) ? 1 : 0;
-  }
+  wait_until_ready();
 }
 
 void NodeGroup::set_paused(bool is_paused) {
@@ -65,13 +60,10 @@ void NodeGroup::set_paused(bool is_paused) {
   }
 }
 
-void NodeGroup::wait_until_ready(size_t index) const {
-  const TimePoint end = io::read_clock() + kReadinessTimeout;
-  while (!make_admin_client(cluster_, index).is_ready()) {
-    if (io::read_clock() > end)
-      throw std::runtime_error(fmt::format("node {} is not ready", index));
-    std::this_thread::sleep_for(20ms);
-  }
+void NodeGroup::wait_until_ready() const {
+  std::vector<cluster::NodeSummary> nodes = cluster::list_nodes(cluster_.config);
+  nodes.resize(get_size());
+  launch::ClusterStartup(nodes, cluster_.keys.admin.front()).wait_until_ready(kReadinessTimeout);
 }
 
 bool NodeGroup::run_backup_command(const std::string& action, const std::string& flag) const {

@@ -21,7 +21,7 @@ class NodeGroup {
   void kill_node(size_t index) { processes_[index].kill_process(); }
   void set_paused(bool is_paused);
   void erase_disk(size_t index) { processes_[index].erase_disk(); }
-  void wait_until_ready(size_t index) const;
+  void wait_until_ready() const;
   // Runs `listcast directory ACTION FILE [flag]`, always with the same file, and prints its time.
   // Returns whether it succeeded.
   bool run_backup_command(const std::string& action, const std::string& flag = "") const;

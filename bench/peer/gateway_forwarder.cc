@@ -98,8 +98,7 @@ class Gateways final : public Forwarder {
       std::vector<std::string> arguments{"--max-connections", "10000"};
       if (const std::string file = options_.tls_file; !file.empty())
         arguments.insert(arguments.end(), {"--tls-certificate", file, "--tls-key", file});
-      processes_.push_back(
-          cluster_.start_node("gateway", node.name, node.admin_address, cpus, arguments));
+      processes_.push_back(cluster_.start_node(node.name, cpus, arguments));
     }
   }
 

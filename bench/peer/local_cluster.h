@@ -20,9 +20,7 @@ class LocalCluster {
   ~LocalCluster() { relay_.stop_process(SIGINT, 5s); }
 
   // Returns once the node is ready.
-  io::ChildProcess start_node(const std::string& kind, const std::string& name,
-                              const cluster::NodeAddress& admin_address,
-                              const std::vector<int>& cpus,
+  io::ChildProcess start_node(const std::string& name, const std::vector<int>& cpus,
                               const std::vector<std::string>& extra_arguments = {}) const;
   admin::AdminClient create_admin_client(const cluster::NodeAddress& address) const {
     return {address.advertised.get_host(), address.advertised.port, cluster_.keys.admin.front()};

@@ -1,3 +1,3 @@
 listcast_add_library(lab_nodes listcast_lab_layout listcast_admin listcast_backend listcast_cluster listcast_io
-  listcast_membership listcast_telemetry)
+  listcast_launch listcast_membership listcast_telemetry)
 add_dependencies(listcast_lab_nodes listcast_unsynced_writes)

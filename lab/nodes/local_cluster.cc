@@ -5,7 +5,6 @@
 #include "cluster/cluster_file.h"
 #include "cluster/keys_file.h"
 #include "lab/nodes/cluster_generation.h"
-#include "lab/nodes/directory_start.h"
 #include "lab/nodes/gateway_hops.h"
 #include "lab/nodes/socket_drops.h"
 
@@ -24,6 +23,13 @@ std::vector<std::string> list_gateway_arguments(const ClusterLayout& layout) {
   return arguments;
 }
 
+// No call needs the monitor.
+std::vector<cluster::NodeSummary> list_serving_nodes(const cluster::ClusterConfig& config) {
+  std::vector<cluster::NodeSummary> nodes = cluster::list_nodes(config);
+  std::erase_if(nodes, [](const auto& node) { return node.kind == "monitor"; });
+  return nodes;
+}
+
 }  // namespace
 
 LocalCluster::LocalCluster(const ClusterLayout& layout, const cluster::GeneratedCluster& cluster,
@@ -33,28 +39,27 @@ LocalCluster::LocalCluster(const ClusterLayout& layout, const cluster::Generated
     : layout_(layout),
       config_(cluster.config),
       admin_token_(cluster.keys.admin.front()),
-      processes_(layout.nodes.size() + 1) {
+      processes_(layout.nodes.size() + 1),
+      startup_(list_serving_nodes(cluster.config), admin_token_) {
   const std::filesystem::path node_directory = output_directory / "nodes";
-  const NodeSettings settings{program,
-                              node_directory / "cluster.toml",
-                              node_directory / "keys.toml",
-                              output_directory / "logs",
+  const NodeSettings settings{{program, node_directory / "cluster.toml",
+                               node_directory / "keys.toml", output_directory / "logs"},
                               node_directory,
 
                               tracks_unsynced_writes,
                               cpus.shared,
                               has_many_nodes(layout) ? kRelayNiceIncrement : 0,
                               list_gateway_arguments(layout)};
-  cluster::save_cluster_config(settings.cluster_file, cluster.config);
-  cluster::save_cluster_keys(settings.keys_file, cluster.keys);
+  cluster::save_cluster_config(settings.paths.cluster_file, cluster.config);
+  cluster::save_cluster_keys(settings.paths.keys_file, cluster.keys);
   for (EndpointIndex index = 0; index < layout.nodes.size(); ++index) {
     const NodeLayout& node = layout.nodes[index];
     if (!layout.is_local(node)) continue;
     NodeSettings node_settings = settings;
     if (cpus.dedicated.contains(index)) node_settings.cpus = cpus.dedicated.at(index);
     if (node.role == NodeRole::kGateway) {
-      node_settings.cluster_file = node_directory / (node.name + ".toml");
-      cluster::save_cluster_config(node_settings.cluster_file,
+      node_settings.paths.cluster_file = node_directory / (node.name + ".toml");
+      cluster::save_cluster_config(node_settings.paths.cluster_file,
                                    create_gateway_view(cluster.config, layout, index));
     }
     processes_[index] =
@@ -81,17 +86,6 @@ admin::AdminClient LocalCluster::create_admin_client(const SocketAddress& addres
 
 bool LocalCluster::is_node_ready(EndpointIndex node) const {
   return create_admin_client(layout_.nodes[node].admin_address).is_ready();
-}
-
-std::optional<std::string> LocalCluster::find_unready_node() {
-  for (const NodeLayout& node : std::span(layout_.nodes).subspan(ready_count_)) {
-    if (node.role == NodeRole::kDirectory)
-      advance_directory_start(create_admin_client(node.admin_address));
-  }
-  for (; ready_count_ < layout_.nodes.size(); ++ready_count_) {
-    if (!is_node_ready(ready_count_)) return layout_.nodes[ready_count_].name;
-  }
-  return {};
 }
 
 std::optional<std::string> LocalCluster::fetch_call_history(const std::string& call_name) const {

@@ -6,6 +6,7 @@
 #include "admin/admin_client.h"
 #include "cluster/generate.h"
 #include "lab/nodes/node_process.h"
+#include "launch/cluster_startup.h"
 
 namespace listcast::lab {
 
@@ -29,7 +30,7 @@ class LocalCluster final : public Cluster {
   Node* find_process(EndpointIndex node) const override { return processes_[node].get(); }
   const Node* find_monitor() const override { return processes_.back().get(); }
   bool is_node_ready(EndpointIndex node) const override;
-  std::optional<std::string> find_unready_node() override;
+  std::optional<std::string> find_unready_node() override { return startup_.find_unready_node(); }
   std::vector<std::string> detect_crashes() override;
   std::vector<uint64_t> read_server_drop_counts() const override;
   std::optional<uint64_t> fetch_discard_count(EndpointIndex relay) const override;
@@ -46,7 +47,7 @@ class LocalCluster final : public Cluster {
   std::string admin_token_;
   // By node, followed by the monitor.
   std::vector<std::unique_ptr<NodeProcess>> processes_;
-  size_t ready_count_ = 0;
+  launch::ClusterStartup startup_;
 };
 
 }  // namespace listcast::lab

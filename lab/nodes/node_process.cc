@@ -32,42 +32,34 @@ io::FileDescriptor bind_unused_socket(const SocketAddress& address, int type) {
   return descriptor;
 }
 
-// A directory node finds no restart marker in a new scope, as after a reboot.
 std::string generate_marker_scope() {
   return fmt::format("lab-{:016x}", SystemRandom()());
 }
 
 }  // namespace
 
-NodeProcess::NodeProcess(const NodeSettings& settings, const std::string& role,
-                         const std::string& name)
-    : name_(name),
-      spawn_options_{{settings.program, role, "--cluster", settings.cluster_file, "--keys",
-                      settings.keys_file, "--name", name},
-                     settings.log_directory / (name + ".log"),
-                     {},
-                     settings.cpus} {
-  std::vector<std::string>& arguments = spawn_options_.arguments;
-  if (role == "gateway") {
-    std::ranges::copy(settings.gateway_arguments, std::back_inserter(arguments));
-    return;
-  }
-  if (role == "relay") {
-    spawn_options_.nice_increment = settings.relay_nice_increment;
-    return;
-  }
-  const NodeDisk& disk = disk_.emplace(settings.disk_directory / name);
-  arguments.insert(arguments.end(), {"--data-directory", disk.get_data_directory()});
-  if (role != "directory") return;
-  has_restart_marker_ = true;
-  arguments.insert(arguments.end(), {"--marker-scope", generate_marker_scope()});
-  if (settings.tracks_unsynced_writes) spawn_options_.environment = disk.get_tracking_environment();
+NodeProcess::NodeProcess(NodeSettings settings, const std::string& role, const std::string& name)
+    : settings_(std::move(settings)),
+      node_{.kind = role, .name = name, .marker_scope = generate_marker_scope()} {
+  if (launch::has_data_directory(role))
+    node_.data_directory = disk_.emplace(settings_.disk_directory / name).get_data_directory();
+}
+
+io::SpawnOptions NodeProcess::describe_process() const {
+  io::SpawnOptions options = launch::describe_node(settings_.paths, node_);
+  options.cpus = settings_.cpus;
+  if (node_.kind == "gateway")
+    std::ranges::copy(settings_.gateway_arguments, std::back_inserter(options.arguments));
+  if (node_.kind == "relay") options.nice_increment = settings_.relay_nice_increment;
+  if (node_.kind == "directory" && disk_ && settings_.tracks_unsynced_writes)
+    options.environment = disk_->get_tracking_environment();
+  return options;
 }
 
 void NodeProcess::start_process() {
   if (process_) return;
   held_ports_.clear();
-  process_.emplace(spawn_options_);
+  process_.emplace(describe_process());
 }
 
 void NodeProcess::begin_kill() {
@@ -114,7 +106,7 @@ void NodeProcess::hold_ports(const NodeLayout& node) {
 void NodeProcess::discard_unsynced_writes() {
   if (!disk_) return;
   disk_->discard_unsynced_writes();
-  if (has_restart_marker_) spawn_options_.arguments.back() = generate_marker_scope();
+  node_.marker_scope = generate_marker_scope();
 }
 
 void NodeProcess::erase_disk() {
@@ -146,9 +138,9 @@ std::optional<std::string> NodeProcess::detect_crash() {
   const bool has_drained = is_draining_ && status.si_code == CLD_EXITED && status.si_status == 0;
   kill_process();
   if (has_drained) return {};
-  return fmt::format("{} ended unexpectedly with {} {}; see {}", name_,
+  return fmt::format("{} ended unexpectedly with {} {}; see {}", node_.name,
                      status.si_code == CLD_EXITED ? "exit code" : "signal", status.si_status,
-                     spawn_options_.log_file.string());
+                     describe_process().log_file.string());
 }
 
 std::optional<pid_t> NodeProcess::find_pid() const {

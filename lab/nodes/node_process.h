@@ -3,19 +3,16 @@
 #include <optional>
 #include <vector>
 
-#include "io/child_process.h"
 #include "lab/nodes/cluster.h"
 #include "lab/nodes/node_disk.h"
 #include "lab/nodes/process_cpu.h"
+#include "launch/node_command.h"
 
 namespace listcast::lab {
 
 // What all node processes of a run share.
 struct NodeSettings {
-  std::filesystem::path program;
-  std::filesystem::path cluster_file;
-  std::filesystem::path keys_file;
-  std::filesystem::path log_directory;
+  launch::ClusterPaths paths;
   std::filesystem::path disk_directory;
   bool tracks_unsynced_writes = false;
   std::vector<int> cpus;
@@ -27,7 +24,7 @@ struct NodeSettings {
 class NodeProcess final : public Node {
  public:
   // `role` is the subcommand: relay, gateway, directory or monitor. Does not start the process.
-  NodeProcess(const NodeSettings& settings, const std::string& role, const std::string& name);
+  NodeProcess(NodeSettings settings, const std::string& role, const std::string& name);
 
   bool has_process() const { return process_.has_value(); }
   void start_process() override;
@@ -53,9 +50,10 @@ class NodeProcess final : public Node {
   std::optional<size_t> read_resident_bytes() const override;
 
  private:
-  std::string name_;
-  io::SpawnOptions spawn_options_;
-  bool has_restart_marker_ = false;
+  io::SpawnOptions describe_process() const;
+
+  NodeSettings settings_;
+  launch::NodeOptions node_;
   std::optional<NodeDisk> disk_;
   std::optional<io::ChildProcess> process_;
   std::optional<CpuThrottle> throttle_;

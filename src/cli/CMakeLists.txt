@@ -14,6 +14,7 @@ target_link_libraries(listcast PRIVATE
   listcast_fleet
   listcast_gateway
   listcast_io
+  listcast_launch
   listcast_monitor
   listcast_membership
   listcast_node

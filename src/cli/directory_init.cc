@@ -1,11 +1,10 @@
-#include "cli/directory_init.h"
-
 #include <fmt/format.h>
 
 #include <CLI/App.hpp>
 
 #include "admin/visit_concurrently.h"
 #include "cli/common_options.h"
+#include "cli/directory_nodes.h"
 
 namespace listcast::cli {
 namespace {
@@ -14,6 +13,22 @@ using monitor::NodeReport;
 
 bool has_data(const NodeReport& report) {
   return has_disk_report(report) && !report.status.at("disk").at("blank");
+}
+
+// Waits up to `timeout` for all nodes to answer, and creates an empty directory on their disks. If
+// one has data, it changes nothing and returns that node's name. Can be repeated after an error.
+std::optional<std::string> initialize_directory(const DirectoryNodes& nodes, Duration timeout) {
+  const std::vector<NodeReport> reports = nodes.wait_for_reports(
+      [](const auto& latest) {
+        return std::ranges::any_of(latest, has_data) ||
+               std::ranges::all_of(latest, has_disk_report);
+      },
+      timeout);
+  if (const auto report = std::ranges::find_if(reports, has_data); report != reports.end())
+    return nodes.get_name(report - reports.begin());
+  nodes.require_disk_reports(reports);
+  admin::visit_concurrently(nodes.get_count(), [&](size_t index) { nodes.initialize_disk(index); });
+  return std::nullopt;
 }
 
 class InitCommand final : public Command {
@@ -59,19 +74,5 @@ const Registration<InitCommand> kInit("directory init",
                                       "Create a new cluster's directory, once all its nodes run");
 
 }  // namespace
-
-std::optional<std::string> initialize_directory(const DirectoryNodes& nodes, Duration timeout) {
-  const std::vector<NodeReport> reports = nodes.wait_for_reports(
-      [](const auto& latest) {
-        return std::ranges::any_of(latest, has_data) ||
-               std::ranges::all_of(latest, has_disk_report);
-      },
-      timeout);
-  if (const auto report = std::ranges::find_if(reports, has_data); report != reports.end())
-    return nodes.get_name(report - reports.begin());
-  nodes.require_disk_reports(reports);
-  admin::visit_concurrently(nodes.get_count(), [&](size_t index) { nodes.initialize_disk(index); });
-  return std::nullopt;
-}
 
 }  // namespace listcast::cli

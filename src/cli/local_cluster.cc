@@ -6,7 +6,6 @@
 #include <fstream>
 
 #include "cli/common_options.h"
-#include "cli/directory_init.h"
 #include "cli/table.h"
 #include "cluster/address_allocator.h"
 #include "cluster/cluster_file.h"
@@ -44,8 +43,11 @@ void check_no_node_answers(const cluster::ClusterConfig& config) {
 }  // namespace
 
 LocalCluster::LocalCluster(std::filesystem::path state_directory, LocalOptions options)
-    : state_directory_(std::move(state_directory)), options_(std::move(options)) {
-  std::filesystem::create_directories(state_directory_ / "logs");
+    : state_directory_(std::move(state_directory)),
+      options_(std::move(options)),
+      paths_{io::get_executable_path(), state_directory_ / kClusterFileName,
+             state_directory_ / kKeysFileName, state_directory_ / "logs"} {
+  std::filesystem::create_directories(paths_.log_directory);
 }
 
 LocalCluster::~LocalCluster() {
@@ -57,9 +59,13 @@ LocalCluster::~LocalCluster() {
 }
 
 void LocalCluster::apply_cluster_file() {
-  cluster::ClusterConfig config = cluster::load_cluster_config(state_directory_ / kClusterFileName);
+  cluster::ClusterConfig config = cluster::load_cluster_config(paths_.cluster_file);
   if (config_.sites.empty()) {
     check_no_node_answers(config);
+    const cluster::ClusterKeys keys = cluster::load_cluster_keys(paths_.keys_file);
+    if (keys.admin.empty())
+      throw cluster::ConfigError(paths_.keys_file.string() + " has no [[admin]] token");
+    startup_.emplace(list_nodes(config), keys.admin.front());
   } else {
     cluster::check_directory_reload(config_, config);
   }
@@ -95,36 +101,13 @@ std::vector<std::string> LocalCluster::reap_nodes() {
 }
 
 std::optional<std::string> LocalCluster::find_unready_node() {
-  if (!is_directory_initialized_) {
-    const DirectoryNodes directory(config_,
-                                   cluster::load_cluster_keys(state_directory_ / kKeysFileName));
-    const std::vector<monitor::NodeReport> reports = directory.inspect_nodes();
-    if (const auto report = std::ranges::find_if_not(reports, has_disk_report);
-        report != reports.end()) {
-      return directory.get_name(report - reports.begin());
-    }
-    initialize_directory(directory, 0s);
-    is_directory_initialized_ = true;
-  }
-  const std::vector<NodeSummary> nodes = list_nodes(config_);
-  for (; ready_count_ < nodes.size(); ++ready_count_) {
-    const NodeSummary& node = nodes[ready_count_];
-    if (!make_admin_client(node.admin_address, "").is_ready()) return node.name;
-  }
+  if (auto name = startup_ ? startup_->find_unready_node() : std::nullopt) return name;
   if (turn_address_ && !node::is_turn_server_listening(*turn_address_)) return kTurnProcessName;
   return std::nullopt;
 }
 
 std::filesystem::path LocalCluster::get_log_file(const std::string& node_name) const {
   return get_node_log_file(state_directory_, node_name);
-}
-
-io::SpawnOptions LocalCluster::describe_process(const std::string& command,
-                                                const std::string& name) const {
-  return {.arguments = {io::get_executable_path(), command, "--cluster",
-                        state_directory_ / kClusterFileName, "--keys",
-                        state_directory_ / kKeysFileName},
-          .log_file = get_log_file(name)};
 }
 
 void LocalCluster::start_turn_server() {
@@ -139,7 +122,7 @@ void LocalCluster::start_turn_server() {
       return port.address.get_listen_address().port == turn_address_->port;
     }));
   }
-  io::SpawnOptions options = describe_process("turn", kTurnProcessName);
+  io::SpawnOptions options = launch::describe_command(paths_, "turn", kTurnProcessName);
   options.arguments.insert(options.arguments.end(),
                            {"--listen", turn_address_->to_string(), "--runtime-directory",
                             get_node_data_directory(state_directory_, kTurnProcessName)});
@@ -147,8 +130,9 @@ void LocalCluster::start_turn_server() {
 }
 
 void LocalCluster::start_node(const NodeSummary& node) {
-  io::SpawnOptions options = describe_process(node.kind, node.name);
-  options.arguments.insert(options.arguments.begin() + 2, {"--name", node.name});
+  io::SpawnOptions options = launch::describe_node(
+      paths_, {node.kind, node.name, get_node_data_directory(state_directory_, node.name),
+               std::filesystem::canonical(state_directory_)});
   if (node.kind == "gateway") {
     if (turn_address_) {
       options.arguments.push_back(
@@ -157,15 +141,7 @@ void LocalCluster::start_node(const NodeSummary& node) {
     if (gateway::is_local_gateway(get_node(config_.gateways, node.kind, node.name))) {
       options.arguments.emplace_back("--issue-tokens");
     }
-  } else if (node.kind != "relay") {
-    const std::filesystem::path data_directory =
-        get_node_data_directory(state_directory_, node.name);
-    std::filesystem::create_directories(data_directory);
-    options.arguments.insert(options.arguments.end(), {"--data-directory", data_directory});
-  }
-  if (node.kind == "directory") {
-    options.arguments.insert(options.arguments.end(),
-                             {"--marker-scope", std::filesystem::canonical(state_directory_)});
+  } else if (node.kind == "directory") {
     if (!backend_file_.empty()) options.environment["LISTCAST_BACKEND_FILE"] = backend_file_;
     if (node.name != config_.directories.front().name)
       options.arguments.emplace_back("--no-backend-api");

@@ -7,7 +7,8 @@
 
 #include "cli/node_requests.h"
 #include "cli/state_directory.h"
-#include "io/child_process.h"
+#include "launch/cluster_startup.h"
+#include "launch/node_command.h"
 
 namespace listcast::cli {
 
@@ -32,8 +33,7 @@ class LocalCluster {
 
   // Returns one message for each node that has exited since the last call.
   std::vector<std::string> reap_nodes();
-  // Returns the name of the first node whose /readyz has not yet succeeded. Initializes the
-  // directory once all its nodes run, unless one has data.
+  // See launch::ClusterStartup.
   std::optional<std::string> find_unready_node();
 
   const cluster::ClusterConfig& get_config() const { return config_; }
@@ -41,18 +41,17 @@ class LocalCluster {
   std::filesystem::path get_log_file(const std::string& node_name) const;
 
  private:
-  io::SpawnOptions describe_process(const std::string& command, const std::string& name) const;
   void start_node(const NodeSummary& node);
   void start_turn_server();
 
   std::filesystem::path state_directory_;
   const LocalOptions options_;
+  const launch::ClusterPaths paths_;
   cluster::ClusterConfig config_;
   std::filesystem::path backend_file_;
   std::map<std::string, io::ChildProcess> processes_;
   std::optional<SocketAddress> turn_address_;
-  size_t ready_count_ = 0;
-  bool is_directory_initialized_ = false;
+  std::optional<launch::ClusterStartup> startup_;
 };
 
 }  // namespace listcast::cli

@@ -4,22 +4,19 @@ import asyncio
 import socket
 import threading
 
+from harness.link import IP_AND_UDP_HEADER_SIZE, Link
 from harness.local_cluster import Cluster
 
-IP_AND_UDP_HEADER_SIZE = 28
-QUEUE_LIMIT_SECONDS = 0.2
 
-
-class ShapedDownlink:
+class ShapedDownlink(Link):
     """A client that uses `cluster_text` receives from the relays through one drop-tail queue."""
 
     def __init__(self, cluster: Cluster, bits_per_second: float) -> None:
-        self.bits_per_second = bits_per_second
+        super().__init__(bits_per_second=bits_per_second)
         self.cluster_text = cluster.cluster_file.read_text()
         self._loop = asyncio.new_event_loop()
         self._sockets: list[socket.socket] = []
         self._client_address = ("", 0)
-        self._queue_end_time = 0.0
         for relay in cluster.read_nodes("relay").values():
             host, port = relay["client_address"].split(":")
             (proxy_host,) = cluster.allocate_hosts(1)
@@ -49,9 +46,6 @@ class ShapedDownlink:
             self._client_address = source
             proxy.sendto(datagram, relay_address)
             return
-        now = self._loop.time()
-        if self._queue_end_time - now > QUEUE_LIMIT_SECONDS:
-            return
-        duration = (len(datagram) + IP_AND_UDP_HEADER_SIZE) * 8 / self.bits_per_second
-        self._queue_end_time = max(self._queue_end_time, now) + duration
-        self._loop.call_at(self._queue_end_time, proxy.sendto, datagram, self._client_address)
+        wire_size = len(datagram) + IP_AND_UDP_HEADER_SIZE
+        if (arrival_time := self.schedule_packet(self._loop.time(), wire_size)) is not None:
+            self._loop.call_at(arrival_time, proxy.sendto, datagram, self._client_address)

@@ -1,33 +1,23 @@
 """A home link between two network namespaces, which delays, drops and shapes every IP packet."""
 
 import asyncio
-import dataclasses
 import fcntl
-import math
 import os
-import random
 import socket
 import struct
 import threading
 
+from .link import Link
 from .network_namespace import NetworkNamespace
 
 TUNSETIFF = 0x400454CA
 IFF_TUN_WITHOUT_PACKET_INFORMATION = 0x1001
 MTU = 1500
 IPV4_PROTOCOL_OFFSET = 9
-QUEUE_LIMIT_SECONDS = 0.2
 
 
-@dataclasses.dataclass
-class Direction:
-    """A test may change the conditions at any time."""
-
-    delay_seconds: float = 0.015
+class Direction(Link):
     extra_udp_delay_seconds: float = 0
-    loss_ratio: float = 0
-    bits_per_second: float = math.inf
-    queue_end_time: float = 0
 
 
 def open_tun_device(namespace: NetworkNamespace, name: str) -> int:
@@ -46,9 +36,8 @@ class HomeLink:
         self.namespace = NetworkNamespace()
         self._servers = servers
         self._index = index
-        self.uplink = Direction()
-        self.downlink = Direction()
-        self._random = random.Random(index)
+        self.uplink = Direction(2 * index, delay_seconds=0.015)
+        self.downlink = Direction(2 * index + 1, delay_seconds=0.015)
         self._loop = asyncio.new_event_loop()
         home, server = self._descriptors = (
             open_tun_device(self.namespace, "home"),
@@ -79,13 +68,9 @@ class HomeLink:
 
     def _forward_packet(self, source: int, destination: int, direction: Direction) -> None:
         packet = os.read(source, MTU)
-        now = self._loop.time()
-        is_queue_full = direction.queue_end_time - now > QUEUE_LIMIT_SECONDS
-        if is_queue_full or self._random.random() < direction.loss_ratio:
+        arrival_time = direction.schedule_packet(self._loop.time(), len(packet))
+        if arrival_time is None:
             return
-        duration = 8 * len(packet) / direction.bits_per_second
-        direction.queue_end_time = max(direction.queue_end_time, now) + duration
-        arrival_time = direction.queue_end_time + direction.delay_seconds
         if packet[IPV4_PROTOCOL_OFFSET] == socket.IPPROTO_UDP:
             arrival_time += direction.extra_udp_delay_seconds
         self._loop.call_at(arrival_time, os.write, destination, packet)

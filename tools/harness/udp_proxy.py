@@ -1,12 +1,13 @@
 """A UDP proxy in front of node ports. It counts and drops datagrams outside the nodes."""
 
 import collections
-import random
 import selectors
 import socket
 import threading
+import time
 from typing import Container
 
+from .link import IP_AND_UDP_HEADER_SIZE, Link
 from .local_cluster import Cluster
 
 Address = tuple[str, int]
@@ -33,7 +34,7 @@ class UdpProxy:
         self.loss_ratios: dict[tuple[object, object], float] = {}
         # The proxy drops the larger datagrams of these paths.
         self.max_datagram_sizes: dict[tuple[object, object], int] = {}
-        self._random = random.Random(1)
+        self._link = Link()
         self._selector = selectors.DefaultSelector()
         self._upstream_sockets: dict[tuple[Address, Address], socket.socket] = {}
         self._is_stopping = False
@@ -92,5 +93,7 @@ class UdpProxy:
                 self.byte_counts[path] += len(datagram)
                 if len(datagram) > self.max_datagram_sizes.get(path, MAX_DATAGRAM_SIZE):
                     continue
-                if self._random.random() >= self.loss_ratios.get(path, 0):
+                self._link.loss_ratio = self.loss_ratios.get(path, 0)
+                wire_size = len(datagram) + IP_AND_UDP_HEADER_SIZE
+                if self._link.schedule_packet(time.monotonic(), wire_size) is not None:
                     outbound.sendto(datagram, destination)

@@ -1,0 +1,1 @@
+listcast_add_library(launch listcast_admin listcast_cluster listcast_io nlohmann_json::nlohmann_json)
