@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Lists and counts the named numeric constants of the client, the link layer and rate control.
+"""Lists and counts the named numeric constants of the directories with the most tuning.
 
 A numeric constant is a constexpr variable of an arithmetic type or of Duration. It is `fixed` if it
 is a wire format value, a type tag or a sentinel: it is declared in format.h, its name ends like a
@@ -13,7 +13,7 @@ from collections import Counter
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parent.parent
-DIRECTORIES = ["src/client", "src/link", "src/congestion"]
+DIRECTORIES = ["src/client", "src/link", "src/congestion", "src/directory", "src/telemetry"]
 DECLARATION = re.compile(
     r"\bconstexpr\s+(?:Duration|auto|double|float|int|size_t|u?int\d+_t)\s+(k[A-Z]\w*)\s*([^;]*);"
 )

@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/assert.h"
 #include "base/time.h"
 
 namespace listcast {
@@ -65,6 +66,7 @@ class RankScheduler {
 
   // Returns the item to serve next. The scheduler is not empty.
   Item pop(TimePoint now) {
+    LISTCAST_ASSERT(!is_empty());
     note_pause(now);
     service_time_ = now;
     Item item = remove_entry(is_congested_ || !tolerates_bursts_ ? ranks_.begin() : find_oldest());
@@ -182,6 +184,7 @@ class RankScheduler {
 
   Item erase_entry(Iterator entry) {
     Item item = std::move(entry->item);
+    LISTCAST_ASSERT(size_ >= entry->size);
     size_ -= entry->size;
     entries_.erase(entry);
     return item;

@@ -1,6 +1,5 @@
 #include "directory/replica.h"
 
-#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -8,16 +7,15 @@
 
 #include "directory/acceptor.h"
 #include "directory/anti_entropy.h"
-#include "directory/call_events.h"
+#include "directory/call_queries.h"
 #include "directory/change_notifier.h"
 #include "directory/client_service.h"
 #include "directory/empty_call_expiry.h"
 #include "directory/event_outbox.h"
-#include "directory/handover.h"
+#include "directory/placement_step.h"
 #include "directory/purger.h"
 #include "directory/recovery.h"
 #include "directory/revocation.h"
-#include "membership/roster_codec.h"
 
 namespace listcast::directory {
 namespace {
@@ -30,76 +28,6 @@ ReplicaOptions check_keys(ReplicaOptions options) {
         "a directory node needs token, ticket, directory_link and directory keys");
   }
   return options;
-}
-
-membership::Roster decode_value(const proto::CallValue& value) {
-  return membership::decode_roster(value.roster()).value_or(membership::Roster{});
-}
-
-CallSummary summarize_call(std::string_view name, const proto::CallValue& value) {
-  return {std::string(name), CallId{value.call_id()}, value.version(),
-          static_cast<size_t>(value.members_size())};
-}
-
-// An end that is only accepted may never be saved.
-bool has_ended(const Register& entry) {
-  return !entry.has_active_call() && entry.commit && entry.commit->ballot == entry.accepted;
-}
-
-std::vector<CallSummary> select_calls(const NodeContext& context, const std::string& after_name,
-                                      size_t limit, bool omits_ended_calls) {
-  std::map<std::string_view, const proto::CallValue*> selected;
-  for (const Shard& shard : context.shards) {
-    for (auto entry = shard.registers.upper_bound(after_name); entry != shard.registers.end();
-         ++entry) {
-      const auto& [name, stored] = *entry;
-      if (stored.value == nullptr || (omits_ended_calls && has_ended(stored)) ||
-          get_call_name(name) != name) {
-        continue;
-      }
-      const auto inserted = selected.emplace(name, stored.value.get()).first;
-      if (selected.size() <= limit) continue;
-      const bool is_beyond_limit = inserted == std::prev(selected.end());
-      selected.erase(std::prev(selected.end()));
-      if (is_beyond_limit) break;
-    }
-  }
-  std::vector<CallSummary> calls;
-  calls.reserve(selected.size());
-  for (const auto& [name, value] : selected) calls.push_back(summarize_call(name, *value));
-  return calls;
-}
-
-AdminResult make_admin_result(Operation::Kind kind, const OperationResult& result) {
-  using Status = AdminResult::Status;
-  if (result.status == OperationResult::Status::kUnknown) return {Status::kUnknown};
-  if (!result.commit || result.reason == membership::RefusalReason::kOverloaded)
-    return {Status::kUnavailable};
-  const proto::CallValue& value = *result.commit->value;
-  if (result.reason != membership::RefusalReason::kNone &&
-      result.reason != membership::RefusalReason::kNotMember &&
-      result.reason != membership::RefusalReason::kNoMajority) {
-    return {.status = Status::kRefused, .reason = result.reason};
-  }
-  const bool is_found = kind == Operation::Kind::kRead
-                            ? is_active(value)
-                            : result.status == OperationResult::Status::kSaved;
-  membership::Roster roster = decode_value(value);
-  if (std::ssize(roster.members) != value.members_size()) return {Status::kUnavailable};
-  return {is_found ? Status::kSaved : Status::kNotFound,
-          std::move(roster),
-          {},
-          result.has_whole_second_token};
-}
-
-// Returns the latest accepted value of the call, or null unless it is the instance `call_id`.
-const proto::CallValue* find_instance(NodeContext& context, const std::string& call_name,
-                                      CallId call_id) {
-  Shard* shard = context.find_call_shard(call_name);
-  const Register* entry = shard != nullptr ? shard->find_register(call_name) : nullptr;
-  if (entry == nullptr || !entry->value || CallId{entry->value->call_id()} != call_id)
-    return nullptr;
-  return &*entry->value;
 }
 
 }  // namespace
@@ -176,17 +104,8 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
 
   bool needs_restart(const ReplicaOptions& options) {
     const Placement placement = Placement::compute(options, store_.get_removal_base_hash());
-    const Placement::ShardNames& previous_names =
-        placement.get_previous_names(context_.placement.hash, context_.placement.number);
-    // Refusing a step that a peer has taken would leave the nodes divided.
-    if (!network_.has_peer_taken_step(placement.hash) && store_.get_directory_id().get_id()) {
-      for (const Shard* shard : context_.shard_table) {
-        const std::vector<std::string>& names = placement.shard_names[shard->index];
-        if (names == previous_names[shard->index]) continue;
-        check_recovered(*shard, names);
-        check_majority(*shard, names);
-      }
-    }
+    check_placement_step(context_, network_, placement,
+                         store_.get_directory_id().get_id().has_value());
     return placement.hash != context_.placement.hash ||
            placement.node_names != context_.placement.node_names ||
            placement.own_node != context_.placement.own_node;
@@ -289,49 +208,6 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
 
  private:
   friend class Replica;
-
-  // Throws std::runtime_error if a replica that stays among `next_names` has yet to recover. A
-  // reversal does not wait for unreachable ones.
-  void check_recovered(const Shard& shard, const std::vector<std::string>& next_names) const {
-    for (const NodeIndex node : shard.nodes) {
-      const std::string& name = context_.placement.node_names[node];
-      const bool is_recovering = node == context_.placement.own_node ? !shard.is_recovered
-                                 : network_.is_reachable(node)
-                                     ? !network_.is_voting(node, shard)
-                                     : std::ranges::count(shard.recovering_names, name) > 0 &&
-                                           !is_reversal(shard, next_names);
-      if (!is_recovering || !std::ranges::binary_search(next_names, name)) continue;
-      throw std::runtime_error(
-          fmt::format("the shard placement cannot change yet: {} has not recovered shard {}", name,
-                      shard.index));
-    }
-  }
-
-  // Throws std::runtime_error if most of the shard's replicas are reachable, and most of
-  // `next_names` are not.
-  void check_majority(const Shard& shard, const std::vector<std::string>& next_names) const {
-    const auto list_unreachable = [&](std::vector<std::string> names) {
-      std::erase_if(names, [&](const std::string& name) {
-        const std::optional<NodeIndex> node = context_.placement.find_node_index(name);
-        // An added node may start later.
-        return !node || node == context_.placement.removed_node ||
-               node == context_.placement.own_node || network_.is_reachable(*node);
-      });
-      return names;
-    };
-    const std::vector<std::string> unreachable_names = list_unreachable(next_names);
-    if (unreachable_names.size() <= next_names.size() / 2 ||
-        list_unreachable(context_.placement.shard_names[shard.index]).size() >=
-            shard.get_quorum_size()) {
-      return;
-    }
-    throw std::runtime_error(
-        fmt::format("the shard placement cannot change yet: shard {} would have no majority "
-                    "without {}; start or "
-                    "replace a node that is unreachable, or distribute the previous file with a "
-                    "higher revision",
-                    shard.index, fmt::join(unreachable_names, ", ")));
-  }
 
   std::vector<PeerStatus> list_peers() const {
     const Placement& placement = context_.placement;
@@ -677,33 +553,7 @@ void Replica::finish_events(TimePoint now, const EventBatch& batch, bool is_deli
 }
 
 std::vector<CallInstance> Replica::find_instances(const std::vector<CallId>& call_ids) const {
-  absl::flat_hash_set<CallId> selected(call_ids.begin(), call_ids.end());
-  const NodeContext& context = implementation_->context_;
-  std::vector<CallInstance> instances;
-  for (const Shard& shard : context.shards) {
-    for (const auto& [name, entry] : shard.registers) {
-      if (!entry.value || !selected.contains(CallId{entry.value->call_id()})) continue;
-      CallInstance& instance = instances.emplace_back(CallInstance{decode_value(*entry.value)});
-      instance.former_identities = context.former_members.list_identities(instance.roster.call_id);
-      for (const proto::Departure& departure : entry.value->departures()) {
-        if (departure.member_id() == 0 || departure.is_of_ended_call()) continue;
-        instance.departure_ages.emplace_back(
-            MemberId(departure.member_id()),
-            context.now - entry.value_time + 1ms * departure.age_ms());
-      }
-    }
-  }
-  for (const CallInstance& instance : instances) selected.erase(instance.roster.call_id);
-  // Their records have been purged, or hold the next call of the name.
-  for (const CallId call : selected) {
-    const std::string* name = context.former_members.find_call_name(call);
-    if (name == nullptr) continue;
-    CallInstance& instance = instances.emplace_back();
-    instance.roster.call_id = call;
-    instance.roster.call_name = *name;
-    instance.former_identities = context.former_members.list_identities(call);
-  }
-  return instances;
+  return select_instances(implementation_->context_, call_ids);
 }
 
 ReplicaStatus Replica::get_status() const {

@@ -1,5 +1,6 @@
 #include "gateway/media_thread.h"
 
+#include "base/assert.h"
 #include "gateway/media_addresses.h"
 #include "gateway/media_thread_pool.h"
 #include "gateway/video_scheduler.h"
@@ -185,6 +186,7 @@ void MediaThread::post_transfer(DatagramList transfer) {
 }
 
 void MediaThread::handle_transfer(const DatagramList& transfer) {
+  LISTCAST_ASSERT(waiting_transfer_size_ >= transfer.get_memory_size());
   waiting_transfer_size_ -= transfer.get_memory_size();
   const TimePoint now = io::read_clock();
   transfer.visit_datagrams([&](TimePoint arrival_time, const IceRoute& route, ByteView datagram) {

@@ -1,5 +1,6 @@
 #include "node/relay_socket.h"
 
+#include "base/assert.h"
 #include "io/clock.h"
 #include "link/format.h"
 #include "node/node_socket.h"
@@ -95,6 +96,7 @@ void RelaySocket::flush_send_queue(TimePoint now) {
     } else if (!try_send(batch.destination, bytes, batch.datagram_size)) {
       return;
     }
+    LISTCAST_ASSERT(send_queue_size_ >= bytes.size());
     send_queue_size_ -= bytes.size();
     send_queue_.pop_front();
   }

@@ -3,6 +3,7 @@
 #include <map>
 #include <utility>
 
+#include "base/assert.h"
 #include "cluster/key_roles.h"
 #include "relay/hold_policy.h"
 #include "relay/media_transport.h"
@@ -197,6 +198,7 @@ void Attachments::transfer_slots(TimePoint now, const std::bitset<256>& slots,
   for (Attachment& attachment : std::exchange(attachments_, {})) {
     Attachments& owner = slots[attachment.session->get_slot()] ? target : *this;
     attachment.session->set_tag(owner.attachments_.size());
+    LISTCAST_ASSERT(member_count_ >= attachment.members.size());
     member_count_ -= attachment.members.size();
     owner.member_count_ += attachment.members.size();
     if (&owner != this) target.calls_.insert(calls_.extract(attachment.hop.call));

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/assert.h"
+
 namespace listcast::sctp {
 namespace {
 
@@ -65,6 +67,8 @@ void Receiver::skip_fragments(uint64_t position) {
   partial_message_.reset();
   for (; !fragments_.empty() && fragments_.begin()->first <= position;
        fragments_.erase(fragments_.begin())) {
+    LISTCAST_ASSERT(buffered_size_ >=
+                    fragments_.begin()->second.message.payload.size() + kFragmentOverhead);
     buffered_size_ -= fragments_.begin()->second.message.payload.size() + kFragmentOverhead;
   }
   std::erase_if(unordered_positions_, [&](uint64_t entry) { return entry <= position; });
@@ -74,6 +78,7 @@ std::optional<Message> Receiver::take_message() {
   while (auto entry = fragments_.extract(read_position_ + 1)) {
     auto& [flags, message, is_taken] = entry.mapped();
     std::erase(unordered_positions_, ++read_position_);
+    LISTCAST_ASSERT(buffered_size_ >= message.payload.size() + kFragmentOverhead);
     buffered_size_ -= message.payload.size() + kFragmentOverhead;
     if ((flags & kBeginFlag) != 0) {
       partial_message_ = std::move(message);

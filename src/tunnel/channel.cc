@@ -1,5 +1,6 @@
 #include "tunnel/channel.h"
 
+#include "base/assert.h"
 #include "base/datagram_sink.h"
 
 namespace listcast::tunnel {
@@ -80,6 +81,7 @@ void Channel::handle_timeout(TimePoint now) {
       } else {
         break;
       }
+      LISTCAST_ASSERT(queue_size_ >= bytes.size());
       queue_size_ -= bytes.size();
     }
     if (message.size() > header_size) {
@@ -119,6 +121,7 @@ void Channel::apply_acknowledgement(TimePoint now, const Acknowledgement& acknow
   for (; acknowledged_count_ < acknowledgement.message_count; ++acknowledged_count_) {
     message = unacknowledged_messages_.front();
     unacknowledged_messages_.pop_front();
+    LISTCAST_ASSERT(flight_size_ >= message.size);
     flight_size_ -= message.size;
     busy_size_ += message.size;
   }

@@ -1,5 +1,7 @@
 #include "client/control/data_exchange.h"
 
+#include "base/assert.h"
+
 namespace listcast::client {
 namespace {
 
@@ -187,6 +189,7 @@ void DataExchange::complete_messages(const std::vector<uint64_t>& ids,
     if (unconfirmed_peer != nullptr)
       pending.result.unconfirmed_recipients.push_back(unconfirmed_peer->member.identity);
     if (--pending.recipient_count > 0) continue;
+    LISTCAST_ASSERT(pending_size_ >= pending.size);
     pending_size_ -= pending.size;
     results_.push_back(std::move(pending.result));
     pending_messages_.erase(id);
