@@ -35,9 +35,9 @@ With `--keep-members`, a member's poll proves that it had not left. One write co
 
 A member whose grants go back repeats its refresh. Leaving the call if that fails was rejected, because a browser's former gateway would do so with an outdated token. An unusable token only withdraws grants instead.
 
-**Open.** With 200,000 connected members on an overloaded machine, requests were still open 2 minutes after `--keep-members`. My guess was the first version's write per poll, but the batched one did the same.
+**Found later.** With 200,000 connected members on an overloaded machine, requests were still open 2 minutes after `--keep-members`. My guess was the first version's write per poll, but the batched one did the same.
 The control, a kill and restart of all nodes with their disks, took up to 110 s there too, with 620,000 socket overflows (one run). So most of it is 200,000 members reconnecting at once on too few cores.
-A restore adds to that a new version of every call, which every member must fetch. Neither was measured on an idle machine.
+A restore adds to that a new version of every call, which every member must fetch. Neither was measured on an idle machine then. The cause was [a collapse of the reconnection](bug-reconnection-collapse.md).
 
 [docs/directory.md](../docs/directory.md#performance) has the figures.
 
