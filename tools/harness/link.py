@@ -17,7 +17,7 @@ def load_library() -> ctypes.PyDLL:
     directories = (BUILD_DIRECTORY, SOURCE_DIRECTORY / "build" / "release")
     paths = [directory / "lib" / "liblink_emulator.so" for directory in directories]
     # PyDLL keeps the interpreter lock, for which a proxy thread would otherwise wait per packet.
-    library = ctypes.PyDLL(str(next(filter(lambda path: path.exists(), paths), paths[0])))
+    library = ctypes.PyDLL(str(next((path for path in paths if path.exists()), paths[0])))
     library.create_link.argtypes = [ctypes.c_uint64]
     library.create_link.restype = ctypes.c_void_p
     library.destroy_link.argtypes = [ctypes.c_void_p]
