@@ -101,8 +101,8 @@ The manual says only what an application sees. These were the conditions before 
 | The gateway has reached nobody for 2 s, and lacks a relay or a directory majority | `reconnecting` and the `error` `isolated`. Move to another site. If that is isolated too, wait 1 to 30 s before each further move, and stay in the call. |
 | The gateway lacks a relay or a directory majority, and the room is alone or hears only some members, all of them browsers | Probe the other gateways, and move only to one that reaches both. A member that is heard but does not answer for 3 s counts as missing. |
 | The same, but all members hear each other | Stay, since some may reach no other gateway. Read the saved roster through another gateway, and move once it has changed. |
-| The gateway has lost its relays or is slow, and the standby's is healthy | Move to the standby. [Return](gateway.md#placement) later, as after any move. |
-| A gateway is [full](gateway.md#admission) | Try the others, and that one again at its retry time. `connect` also tries those that it names, and fails with `gateway_full` after 30 s. |
+| The gateway has lost its relays or is slow, and the standby's is healthy | Move to the standby. [Return](../docs/gateway.md#placement) later, as after any move. |
+| A gateway is [full](../docs/gateway.md#admission) | Try the others, and that one again at its retry time. `connect` also tries those that it names, and fails with `gateway_full` after 30 s. |
 | In Firefox, 400 tracks have ended on one connection | Move to a new connection to the same gateway, because Firefox retains them. |
 | Two gateways of a machine or site have failed | Prefer the others for 60 s. |
 | No datagram for 400 ms while the standby's arrive; 800 ms if the WebSocket's heartbeats continue | Move to the standby. |
