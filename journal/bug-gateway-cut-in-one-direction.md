@@ -7,7 +7,8 @@
 The page waited for 6 unheard ticks, and then opened a new connection, because "an old standby sends too little to show that its own uplink works". That took 1.0 to 1.2 s.
 
 **The simulator was too kind.** Its WebSocket kept delivering heartbeats in one direction. Real TCP stops at its first timeout, so a real page never saw 6 unheard ticks:
-Chromium needed 15.2 s, the signaling timeout (measured). The lab's WebSocket now stalls 210 ms after its acknowledgements end.
+Chromium needed 15.2 s, the signaling timeout (measured). The lab's WebSocket now stalls 210 ms and a round trip after its acknowledgements end, which is Linux's shortest timeout.
+Without the round trip, seed 301702 got no heartbeat with two unheard ticks, so the rule has little margin beyond the tail loss probe.
 
 | Option | Result |
 |---|---|
@@ -23,6 +24,17 @@ The page asks both gateways, and waits 175 ms after the standby's answer. After 
 ## A second loss of the relays (seed 20370, 2.8 s)
 
 The limit of one move in 10 s protects against rooms that overload each gateway in turn, but also held rooms on a gateway without relays. The health `bad` is now `slow` or `no_relay`, and only the first is limited.
+
+## Video after a move from a gateway without relays (seeds 101927, 202430, 301449)
+
+The pages moved after 0.50 to 0.58 s, and video returned after 1.00 to 1.07 s. A sender gives one keyframe per 300 ms, and each of these took the first: a page that had moved 60 ms earlier,
+or the old gateway's direct fallback, which starts at about the same time. Three changes, measured only together, give 0.59 to 0.60 s:
+
+- The search for another relay starts after one silent tick, not two, so `no_relay` comes after 0.3 s.
+- A standby is `good` only within 150 ms of a relay's answer, or a failure of all relays would now look like one gateway's.
+- All sessions send their heartbeat at once when the health becomes `no_relay`. Their phases had spread the moves over 100 ms.
+
+Sending a keyframe from the sender's history was rejected: a resumed receiver discards what its old gateway may have delivered.
 
 ## A source join on a gateway without the directory (2 of the 16; seed 183)
 

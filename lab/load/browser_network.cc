@@ -8,9 +8,9 @@ using enum WebSocketEvent::Kind;
 
 // How often an event on a cut path is tried again.
 constexpr Duration kRetransmissionInterval = 50ms;
-// Without acknowledgements, TCP sends new data only until its first timeout. Linux needs 200 ms and
-// two round trips or more.
-constexpr Duration kMinTcpTimeout = 210ms;
+// Without acknowledgements, TCP sends new data only until its first timeout. In Linux, that exceeds
+// the round trip by at least this, and a tail loss probe can postpone it.
+constexpr Duration kMinTcpTimeoutMargin = 210ms;
 // How much later than another machine this one may apply a fault, apart from their clocks' offset.
 constexpr Duration kMaxFaultSkew = 20ms;
 
@@ -135,7 +135,9 @@ std::optional<WebSocketEvent> BrowserNetwork::take_due_event(Connection& connect
       find_delay(connection, direction == Direction::kUp ? Direction::kDown : Direction::kUp)
           .has_value();
   TimePoint& stall_time = connection.stall_times[static_cast<size_t>(direction)];
-  stall_time = is_acknowledged ? kNever : std::min(stall_time, context_.now + kMinTcpTimeout);
+  const Duration timeout = kMinTcpTimeoutMargin + get_base_delay(connection, Direction::kUp) +
+                           get_base_delay(connection, Direction::kDown);
+  stall_time = is_acknowledged ? kNever : std::min(stall_time, context_.now + timeout);
   // A handshake needs both directions.
   if (!find_delay(connection, direction) || context_.now >= stall_time ||
       (!connection.socket && !is_acknowledged)) {

@@ -193,7 +193,7 @@ GatewaysEvent BrowserSession::describe_gateways() const {
 
 void BrowserSession::send_heartbeat() {
   send_event(HeartbeatEvent{now_ - media_.get_ice_session().get_receive_time(),
-                            resources_.health.get_health()});
+                            resources_.health.get_health(now_)});
 }
 
 void BrowserSession::handle_state(const std::string& state) {
@@ -293,7 +293,7 @@ void BrowserSession::handle_tick() {
   check_timeouts();
   if (state_ == State::kQueued) start_join();
   if (auto result = state_ == State::kProbing ? probe_->poll_result(now_) : std::nullopt) {
-    result->has_room = resources_.health.get_health() < Health::kSlow &&
+    result->has_room = resources_.health.get_health(now_) < Health::kSlow &&
                        resources_.connections.get_used_share() < 1 &&
                        !resources_.admission.check_request(RequestClass::kJoin, 0);
     send_event(*result);

@@ -27,6 +27,10 @@ class BrowserSession final : MediaConnection::Handler,
   // The browser has closed the WebSocket. A membership stays, so that the browser can resume it.
   void handle_close(TimePoint now);
   void apply_config(TimePoint now);
+  void expedite_heartbeat() {
+    heartbeat_time_ = tick_time_ = {};
+    timer_.wake();
+  }
   // Asks a member to move, and closes any other connection.
   void send_drain_notice(TimePoint now);
   // Whether send_drain_notice has yet to be called on this open connection.

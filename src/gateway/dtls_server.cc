@@ -8,12 +8,15 @@ namespace {
 // Holds a flight with a large certificate twice.
 constexpr size_t kMaxPendingStepCount = 16;
 constexpr Duration kPollInterval = 100ms;
+// RFC 6347, section 4.1.
+constexpr uint8_t kHandshakeContentType = 22;
 
 }  // namespace
 
 struct DtlsServer::State {
   Result run_step(const Step& step) {
     Result result;
+    if (has_finished) return result;
     try {
       if (!endpoint) {
         const auto store_datagram = [this](ByteView datagram) {
@@ -27,59 +30,60 @@ struct DtlsServer::State {
       result.error = error.what();
     }
     result.datagrams = std::exchange(datagrams, {});
+    has_finished = result.keys || result.error;
+    if (has_finished) endpoint.reset();
     return result;
   }
 
   const std::shared_ptr<const webrtc::DtlsContext> context;
   const std::function<void(TimePoint now, const Result&)> handle_result;
-  // Only the media thread uses these three.
-  size_t pending_step_count = 0;
-  bool is_complete = false;
-  bool is_closed = false;
-  // The worker owns these two while a step is pending.
+  // Only the media thread uses it. Present once the handshake is over.
+  std::optional<std::vector<Bytes>> last_flight;
+  // Only the worker uses these three.
   std::optional<webrtc::DtlsEndpoint> endpoint;
   std::vector<Bytes> datagrams;
+  bool has_finished = false;
 };
 
 DtlsServer::DtlsServer(std::shared_ptr<const webrtc::DtlsContext> context, JobQueue& jobs,
                        std::function<void(TimePoint now, const Result&)> handle_result)
     : jobs_(jobs), state_(new State{std::move(context), std::move(handle_result)}) {}
 
-void DtlsServer::handle_datagram(TimePoint now, ByteView datagram,
+bool DtlsServer::handle_datagram(TimePoint now, ByteView datagram,
                                  const std::string& expected_fingerprint) {
-  if (jobs_.get_pending_count() >= kMaxPendingStepCount) return;
+  if (const auto& flight = state_->last_flight) {
+    if (flight->empty() || datagram[0] != kHandshakeContentType) return false;
+    state_->handle_result(now, {.datagrams = *flight});
+    return true;
+  }
+  if (jobs_.get_pending_count() >= kMaxPendingStepCount) return false;
   poll_time_ = {};
-  start_step(now, [expected_fingerprint, bytes = Bytes(datagram.begin(), datagram.end())](
-                      webrtc::DtlsEndpoint& endpoint) {
+  start_step([expected_fingerprint,
+              bytes = Bytes(datagram.begin(), datagram.end())](webrtc::DtlsEndpoint& endpoint) {
     return endpoint.handle_datagram(bytes, expected_fingerprint);
   });
+  return true;
 }
 
 void DtlsServer::handle_timeout(TimePoint now) {
-  if (now < poll_time_) return;
+  if (now < poll_time_ || state_->last_flight) return;
   poll_time_ = now + kPollInterval;
   if (jobs_.get_pending_count() > 0) return;
-  start_step(now, [](webrtc::DtlsEndpoint& endpoint) {
+  start_step([](webrtc::DtlsEndpoint& endpoint) {
     endpoint.handle_timeout();
     return std::nullopt;
   });
 }
 
-bool DtlsServer::try_close() {
-  if (state_->pending_step_count > 0) return false;
-  state_->endpoint.reset();
-  return state_->is_closed = true;
+void DtlsServer::skip_handshake() {
+  state_->last_flight.emplace();
 }
 
-void DtlsServer::start_step(TimePoint now, Step step) {
-  if (state_->is_closed) return;
-  if (state_->is_complete && state_->pending_step_count == 0)
-    return state_->handle_result(now, state_->run_step(step));
-  ++state_->pending_step_count;
+void DtlsServer::start_step(Step step) {
   jobs_.post_job([state = state_, step = std::move(step)] {
     return [state, result = state->run_step(step)](TimePoint result_time) {
-      --state->pending_step_count;
-      state->is_complete |= result.keys.has_value();
+      if (state->last_flight) return;
+      if (result.keys) state->last_flight = result.datagrams;
       state->handle_result(result_time, result);
     };
   });

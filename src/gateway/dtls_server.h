@@ -23,22 +23,20 @@ class DtlsServer {
   DtlsServer(std::shared_ptr<const webrtc::DtlsContext> context, JobQueue& jobs,
              std::function<void(TimePoint now, const Result&)> handle_result);
 
-  // Drops `datagram` if too many wait. The browser repeats its flight.
-  void handle_datagram(TimePoint now, ByteView datagram, const std::string& expected_fingerprint);
+  // Returns false if it drops `datagram`: too many wait, and the browser repeats its flight, or the
+  // handshake is over. Of that only the last flight remains, which answers a repeated one.
+  bool handle_datagram(TimePoint now, ByteView datagram, const std::string& expected_fingerprint);
   // Repeats an unanswered flight. Call it about every 100 ms until the handshake is complete.
   void handle_timeout(TimePoint now);
-  // Frees the handshake's state, about 75 KiB, and ignores all later datagrams. Call it once
-  // the browser has sent SRTP or data, which proves that it has the last flight. Returns false,
-  // having done nothing, while a step is pending.
-  bool try_close();
+  // The keys come from elsewhere, so all datagrams are dropped.
+  void skip_handshake();
 
  private:
   struct State;
 
   using Step = std::function<std::optional<webrtc::SrtpKeys>(webrtc::DtlsEndpoint&)>;
 
-  // After the handshake, it runs `step` at once unless the worker still has earlier ones.
-  void start_step(TimePoint now, Step step);
+  void start_step(Step step);
 
   JobQueue& jobs_;
   const std::shared_ptr<State> state_;

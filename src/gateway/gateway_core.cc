@@ -131,8 +131,13 @@ void GatewayCore::measure_load(TimePoint now) {
                          .peer_count = standby_peer_count_};
   for (const auto& [id, session] : sessions_) session->add_to_admission_state(now, state);
   resources.admission.set_state(state);
+  const bool was_usable = resources.health.get_health(now) < Health::kSlow;
   resources.health.handle_tick(now, *resources.config,
                                state.member_count + state.standby_count > 0);
+  // The members of a call then move together, and need only one keyframe of each sender.
+  if (was_usable && resources.health.get_health(now) == Health::kNoRelay) {
+    for (const auto& [id, session] : sessions_) session->expedite_heartbeat();
+  }
 }
 
 void GatewayCore::set_config(TimePoint now, std::shared_ptr<const GatewayConfig> config) {

@@ -88,6 +88,7 @@ void write_metrics(const GatewayStatus& status, admin::MetricsWriter& writer) {
                      counters.retransmitted_packet_count);
   const std::pair<const char*, uint64_t> drops[] = {
       {"invalid_stun", counters.invalid_stun_count},
+      {"invalid_dtls", counters.invalid_dtls_count},
       {"unknown_source", counters.unknown_source_count},
       {"invalid_srtp", counters.invalid_srtp_count},
       {"invalid_rtp", counters.invalid_rtp_count},

@@ -9,9 +9,11 @@
 namespace listcast::gateway {
 namespace {
 
-// The latest ping is always unanswered at first. After two, other relays are tried.
-constexpr uint32_t kSearchTickCount = 2;
-constexpr uint32_t kNoRelayTickCount = 4;
+// After a tick without an answer, other relays are tried, and get two ticks to answer.
+constexpr uint32_t kSearchTickCount = 1;
+constexpr uint32_t kNoRelayTickCount = 3;
+// A standby must not seem good after an outage has lasted long enough for kNoRelay elsewhere.
+constexpr Duration kMaxAnswerAge = 150ms;
 // In a longer outage, a search is repeated every second.
 constexpr uint32_t kSlowSearchTickCount = 10;
 // Above a jitter buffer's usual depth.
@@ -48,10 +50,11 @@ void HealthMonitor::measure_delay(TimePoint now) {
 void HealthMonitor::send_pings(const GatewayConfig& config) {
   if (!port_) {
     // It outlasts a reload that adds IPv6 relays.
-    port_ = host_.open_cluster_port(/*is_dual_stack=*/true, [this](TimePoint, auto batches) {
+    port_ = host_.open_cluster_port(/*is_dual_stack=*/true, [this](TimePoint now, auto batches) {
       if (batches.empty()) return;
       if (!relay_) relay_ = batches.front().source;
       unanswered_tick_count_ = 0;
+      answer_time_ = now;
     });
   }
   if (unanswered_tick_count_ >= kSearchTickCount) relay_.reset();
@@ -64,11 +67,12 @@ void HealthMonitor::send_pings(const GatewayConfig& config) {
     port_->send_datagram(relay, ping);
 }
 
-Health HealthMonitor::get_health() const {
+Health HealthMonitor::get_health(TimePoint now) const {
   const bool is_slow = tick_time_ <= slow_end_time_ + kRecoveryDuration;
   if (is_slow && slow_end_time_ - slow_start_time_ >= kMinSlowDuration) return Health::kSlow;
   if (unanswered_tick_count_ > kNoRelayTickCount) return Health::kNoRelay;
-  return is_slow || !relay_ || unanswered_tick_count_ > 1 ? Health::kDoubtful : Health::kGood;
+  return is_slow || !relay_ || now - answer_time_ > kMaxAnswerAge ? Health::kDoubtful
+                                                                  : Health::kGood;
 }
 
 }  // namespace listcast::gateway

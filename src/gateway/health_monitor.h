@@ -21,7 +21,7 @@ class HealthMonitor {
   // Call it every kTickInterval. It pings a relay while the thread `has_browsers`.
   void handle_tick(TimePoint now, const GatewayConfig& config, bool has_browsers);
 
-  Health get_health() const;
+  Health get_health(TimePoint now) const;
 
  private:
   void measure_delay(TimePoint now);
@@ -35,6 +35,7 @@ class HealthMonitor {
   std::optional<SocketAddress> relay_;
   // It counts no time, so a pause of this process is no silence of the relays.
   uint32_t unanswered_tick_count_ = 0;
+  TimePoint answer_time_;
   TimePoint tick_time_ = kNever;
   Duration max_delay_{};
   // The first and the latest tick of a run of late ones.

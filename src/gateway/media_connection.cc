@@ -114,7 +114,7 @@ bool MediaConnection::continue_transport(const TransportHandover& handover) {
                                handover.rollover_counts);
   data_.reset(new DataTransport{
       *keys, {keys->records, resources_.random(), handover.record_sequence + kRecordSequenceStep}});
-  should_close_dtls_ = !dtls_.try_close();
+  dtls_.skip_handshake();
   return awaits_route_ = true;
 }
 
@@ -128,8 +128,9 @@ bool MediaConnection::handle_datagram(TimePoint now, TimePoint arrival_time, Byt
   const bool is_data = data_ && webrtc::DtlsRecordLayer::has_data(datagram);
   if (!is_data && webrtc::is_dtls(datagram)) {
     // The first flight can overtake the answer to a local offer, and is then repeated.
-    if (const std::string& fingerprint = connection_.get_remote_fingerprint(); !fingerprint.empty())
-      dtls_.handle_datagram(now, datagram, fingerprint);
+    const std::string& fingerprint = connection_.get_remote_fingerprint();
+    if (fingerprint.empty() || !dtls_.handle_datagram(now, datagram, fingerprint))
+      ++resources_.counters.invalid_dtls_count;
     return false;
   }
   bool is_authentic = false;
@@ -143,7 +144,7 @@ bool MediaConnection::handle_datagram(TimePoint now, TimePoint arrival_time, Byt
       handler_.handle_transport_data({data, role_});
     }
   });
-  if (is_authentic && should_close_dtls_) should_close_dtls_ = !dtls_.try_close();
+  resources_.counters.invalid_dtls_count += is_data && !is_authentic;
   return is_authentic;
 }
 

@@ -79,8 +79,6 @@ class MediaConnection final : private IceServer::Session::Handler {
   bool accepts_data_channels_ = false;
   // Whether continue_transport has been called, and ICE has yet to find a route.
   bool awaits_route_ = false;
-  // Until the browser has proved that it has the last flight.
-  bool should_close_dtls_ = true;
   TimePoint keepalive_time_;
   // Whether a datagram has left since keepalive_time_ was set.
   bool has_sent_datagram_ = false;

@@ -17,6 +17,7 @@ struct Counters {
   // Dropped datagrams, by cause.
   uint64_t invalid_stun_count = 0;
   uint64_t unknown_source_count = 0;
+  uint64_t invalid_dtls_count = 0;
   uint64_t invalid_srtp_count = 0;
   uint64_t invalid_rtp_count = 0;
   uint64_t unknown_stream_count = 0;

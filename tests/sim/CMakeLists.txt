@@ -78,9 +78,10 @@ endforeach()
 foreach(seed 892 20370 183 34121 201583 101740)
   add_test(NAME sim.gateways.seed_${seed} COMMAND listcast-sim --gateways --seed ${seed})
 endforeach()
-# Known issue (docs/known-issues.md).
-add_test(NAME sim.gateways.seed_101927
-  COMMAND listcast-sim --gateways --seed 101927 --expect-failure P5)
+# The members of a call leave a gateway without relays at different times, or as its relays return.
+foreach(seed 101927 301449 202430)
+  add_test(NAME sim.gateways.seed_${seed} COMMAND listcast-sim --gateways --seed ${seed})
+endforeach()
 add_test(NAME sim.gateways.batch COMMAND listcast-sim --gateways --count 200)
 foreach(profile drains faulty_drains)
   add_test(NAME sim.gateways.${profile} COMMAND listcast-sim --gateways --profile ${profile} --count 30)

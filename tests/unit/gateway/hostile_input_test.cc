@@ -128,9 +128,12 @@ TEST_P(HostileInputTest, MutatedPacketsAreCountedDrops) {
       send_datagram(mutate(packet));
     }
     send_datagram(mutate(webrtc::encode_binding_request("a:b", "password", random_)));
+    // A plaintext alert of DTLS.
+    send_datagram(mutate(Bytes{21, 0xfe, 0xfd, 0, 0, 0, 0, 0, 0, 0, 9, 0, 2, 2, 40}));
   });
   const webrtc::Counters counters = get_status().counters;
   EXPECT_GT(counters.invalid_stun_count, 0);
+  EXPECT_GT(counters.invalid_dtls_count, 0);
   EXPECT_GT(counters.invalid_srtp_count, 0);
   EXPECT_GT(counters.invalid_rtp_count, 0);
   EXPECT_GT(counters.unknown_stream_count, 0);

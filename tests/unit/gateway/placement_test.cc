@@ -114,7 +114,7 @@ TEST(HealthMonitorTest, RepeatedStallsAreSlowAndOneIsNot) {
   const auto run_tick = [&](Duration interval, Duration read_delay = {}) {
     monitor.note_read_delay(read_delay);
     monitor.handle_tick(now += interval, {}, /*has_browsers=*/false);
-    return monitor.get_health() == Health::kSlow;
+    return monitor.get_health(now) == Health::kSlow;
   };
   const auto run_normally = [&] {
     for (int tick = 0; tick < 6; ++tick) run_tick(100ms);
