@@ -47,7 +47,7 @@ void add_counters(link::SessionStatistics& total, const link::SessionStatistics&
 bool Neighbors::send_on_control_session(TimePoint now, RelayId neighbor, uint8_t type,
                                         const Payload& record, const link::SendOptions& options) {
   if (has_control_sessions()) {
-    link::Session* session = peers_[to_integer(neighbor)].session;
+    link::Session* session = monitor_.find_session(neighbor);
     return session != nullptr && session->send_record(now, type, {}, record, options);
   }
   if (options.is_media) open_data_session(now, neighbor);
@@ -132,10 +132,11 @@ void Neighbors::maintain_data_sessions(TimePoint now) {
                       [&](const DataSession& data) { return now >= data.use_time + kIdleTimeout; });
 }
 
-link::SessionStatistics Neighbors::sum_link_statistics(const Peer& peer) {
-  if (peer.session == nullptr) return {};
-  link::SessionStatistics statistics = peer.session->get_statistics();
-  add_counters(statistics, peer.data_statistics);
+link::SessionStatistics Neighbors::sum_link_statistics(RelayId neighbor) const {
+  const link::Session* session = monitor_.find_session(neighbor);
+  if (session == nullptr) return {};
+  link::SessionStatistics statistics = session->get_statistics();
+  add_counters(statistics, peers_[to_integer(neighbor)].data_statistics);
   return statistics;
 }
 
@@ -148,13 +149,14 @@ void Neighbors::update_link_health(TimePoint now, RelayId neighbor) {
 
   bool is_suspect = peer.is_control_suspect;
   absl::InlinedVector<link::Session*, 4> sessions;
-  if (peer.session != nullptr) sessions.push_back(peer.session);
+  if (link::Session* session = monitor_.find_session(neighbor)) sessions.push_back(session);
   for (const DataSession& data : data_sessions_) {
     if (data.neighbor != neighbor || !data.was_established) continue;
     sessions.push_back(data.session);
     if (data.is_retired || data.has_failed) continue;
     if (peer.media_session == nullptr) peer.media_session = data.session;
-    is_suspect |= !data.session->is_responsive() || has_suspect_silence(now, *data.session);
+    is_suspect |=
+        !data.session->is_responsive() || monitor_.has_suspect_silence(now, *data.session);
   }
   if (link->is_suspect != is_suspect) routes_.modify_link(neighbor).is_suspect = is_suspect;
   if (!std::exchange(peer.is_healthy, link->is_responsive && !is_suspect) || peer.is_healthy)
@@ -169,7 +171,7 @@ bool Neighbors::dispatch_media(TimePoint now, TimePoint arrival_time, RelayId ne
   const auto media = wire::parse_media_record(wire::kTransitMediaRecord, record);
   if (!media) return false;
   if (media->header.media_class != wire::MediaClass::kControl && has_control_sessions()) {
-    peers_[to_integer(neighbor)].media_receive_time = now;
+    monitor_.note_media(now, neighbor);
   }
   const size_t owner = group_.get_owner(topology::get_call_slot(media->header.call));
   if (owner == core_index_) {
@@ -216,16 +218,16 @@ void Neighbors::reset_data_sessions(RelayId neighbor) {
 
 void Neighbors::synchronize_routing(TimePoint now) {
   if (has_control_sessions()) {
-    const std::pair version(routes_.get_generation(), isolation_time_);
+    const std::pair version(routes_.get_generation(), monitor_.get_isolation_time());
     if (group_.get_core_count() > 1 && std::exchange(published_version_, version) != version) {
-      group_.publish_routing({routes_, isolation_time_});
+      group_.publish_routing({routes_, monitor_.get_isolation_time()});
     }
     return;
   }
   const std::shared_ptr<const Routing> routing = group_.get_routing();
   if (routing == nullptr) return;
   routes_ = routing->routes;
-  isolation_time_ = routing->isolation_time;
+  monitor_.set_isolation_time(routing->isolation_time);
   add_peers();
   for (const LinkState& link : routing->routes.get_links()) {
     peers_[to_integer(link.neighbor)].is_control_suspect = link.is_suspect;
@@ -237,6 +239,7 @@ void Neighbors::transfer_slots(TimePoint now, const SlotSet& slots, Neighbors& t
   synchronize_routing(now);
   target.synchronize_routing(now);
   target.peers_.resize(std::max(target.peers_.size(), peers_.size()));
+  target.monitor_.resize_peers(target.peers_.size());
   endpoint_.transfer_sessions(now, slots, target.endpoint_);
   for (const DataSession& data : std::exchange(data_sessions_, {})) {
     (slots[data.session->get_slot()] ? target : *this).data_sessions_.push_back(data);

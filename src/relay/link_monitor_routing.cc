@@ -1,7 +1,7 @@
 // How link failures, probes and advertisements change a relay's routes.
 #include <algorithm>
 
-#include "relay/neighbors.h"
+#include "relay/link_monitor.h"
 
 namespace listcast::relay {
 namespace {
@@ -30,7 +30,7 @@ constexpr Duration kMinSteadyDuration = 700ms;
 
 // Behind a link's own long queue, missing datagrams are late or dropped, and copies would add to
 // the cause. A link that has really failed is soon unresponsive.
-bool Neighbors::has_suspect_silence(TimePoint now, const link::Session& session) const {
+bool LinkMonitor::has_suspect_silence(TimePoint now, const link::Session& session) const {
   if (!session.is_suspect()) return false;
   const LinkState* link = routes_.find_link(get_neighbor(session));
   const link::SessionHealth health = session.get_health(now);
@@ -38,25 +38,11 @@ bool Neighbors::has_suspect_silence(TimePoint now, const link::Session& session)
          !peers_[session.get_tag()].can_congest_detour || (link != nullptr && link->is_slow);
 }
 
-void Neighbors::handle_health_change(TimePoint now, link::Session& session) {
-  const RelayId neighbor = get_neighbor(session);
-  const bool is_control_session = session.get_slot() == kControlSlot;
-  if (is_control_session)
-    peers_[to_integer(neighbor)].is_control_suspect = has_suspect_silence(now, session);
-  update_link_health(now, neighbor);
-  // A failed data session stays open, because only its next datagram shows the peer what it lost.
-  const auto data = std::ranges::find(data_sessions_, &session, &DataSession::session);
-  if (data != data_sessions_.end() && data->has_failed == session.is_responsive()) {
-    data->has_failed = !session.is_responsive();
-    update_link_health(now, neighbor);
-  }
-}
-
 // A slow neighbor or a longer path is bypassed. A link's own queue is not: pacing drains it, and
 // its traffic would congest the detour and return. Such a queue varies, or is full and drops. An
 // idle neighbor answers late in order to save wakeups, so only a link in use becomes slow.
-void Neighbors::update_slowness(TimePoint now, const link::Session& session,
-                                const link::FeedbackSample& sample) {
+void LinkMonitor::update_slowness(TimePoint now, const link::Session& session,
+                                  const link::FeedbackSample& sample) {
   const link::SessionHealth health = session.get_health(now);
   const Duration queue_delay = health.smoothed_rtt - health.min_rtt;
   const bool was_slow = routes_.find_link(get_neighbor(session))->is_slow;
@@ -76,8 +62,7 @@ void Neighbors::update_slowness(TimePoint now, const link::Session& session,
   handle_link_change(now);
 }
 
-void Neighbors::handle_responsiveness_change(TimePoint now, link::Session& session) {
-  if (session.get_slot() != kControlSlot) return;
+void LinkMonitor::handle_responsiveness_change(TimePoint now, link::Session& session) {
   set_responsive(now, get_neighbor(session), session.is_responsive());
   if (session.is_responsive() || !has_recent_media(now, get_neighbor(session))) return;
   // If only our own datagrams are lost, distant links keep echoing old ones for a round trip.
@@ -88,7 +73,7 @@ void Neighbors::handle_responsiveness_change(TimePoint now, link::Session& sessi
 
 // The failure may be wider. Test the idle links now rather than one by one as detours fail. The
 // probes carry the suspect, and their answers carry current advertisements.
-void Neighbors::verify_links(TimePoint now, RelayId failed_neighbor, bool is_outbound_failure) {
+void LinkMonitor::verify_links(TimePoint now, RelayId failed_neighbor, bool is_outbound_failure) {
   std::vector<RelayId> neighbors;
   for (const LinkState& link : routes_.get_links()) {
     if (!link.is_responsive || (link.is_unverified && get_session(link.neighbor).is_active(now)))
@@ -112,9 +97,8 @@ void Neighbors::verify_links(TimePoint now, RelayId failed_neighbor, bool is_out
   }
 }
 
-void Neighbors::handle_feedback(TimePoint now, link::Session& session,
-                                const link::FeedbackSample& sample) {
-  if (session.get_slot() != kControlSlot) return;
+void LinkMonitor::handle_feedback(TimePoint now, link::Session& session,
+                                  const link::FeedbackSample& sample) {
   const RelayId neighbor = get_neighbor(session);
   update_slowness(now, session, sample);
   auto& echo_times = peers_[to_integer(neighbor)].echo_times;
@@ -126,12 +110,12 @@ void Neighbors::handle_feedback(TimePoint now, link::Session& session,
   }
 }
 
-void Neighbors::update_isolation(TimePoint now) {
+void LinkMonitor::update_isolation(TimePoint now) {
   isolation_time_ =
       routes_.is_isolated() ? std::min(isolation_time_, now + kIsolationDelay) : kNever;
 }
 
-void Neighbors::set_responsive(TimePoint now, RelayId neighbor, bool is_responsive) {
+void LinkMonitor::set_responsive(TimePoint now, RelayId neighbor, bool is_responsive) {
   LinkState& link = routes_.modify_link(neighbor);
   Peer& peer = peers_[to_integer(neighbor)];
   if (std::exchange(link.is_responsive, is_responsive) && !is_responsive) {
@@ -148,7 +132,7 @@ void Neighbors::set_responsive(TimePoint now, RelayId neighbor, bool is_responsi
   handle_link_change(now);
 }
 
-void Neighbors::notify_subscribers(TimePoint now) {
+void LinkMonitor::notify_subscribers(TimePoint now) {
   for (const LinkState& link : routes_.get_links()) {
     const Peer& peer = peers_[to_integer(link.neighbor)];
     if (link.is_responsive && now < peer.subscription_end && probe_budget_.try_consume(now)) {
@@ -157,8 +141,8 @@ void Neighbors::notify_subscribers(TimePoint now) {
   }
 }
 
-void Neighbors::handle_advertisement(TimePoint now, RelayId neighbor,
-                                     wire::RouteAdvertisement advertisement) {
+void LinkMonitor::handle_advertisement(TimePoint now, RelayId neighbor,
+                                       wire::RouteAdvertisement advertisement) {
   Peer& peer = peers_[to_integer(neighbor)];
   if (advertisement.version <= peer.advertisement_version) return;
   peer.advertisement_version = advertisement.version;
@@ -194,26 +178,24 @@ void Neighbors::handle_advertisement(TimePoint now, RelayId neighbor,
   }
 }
 
-bool Neighbors::probe_link(TimePoint now, RelayId neighbor) {
+bool LinkMonitor::probe_link(TimePoint now, RelayId neighbor) {
   if (!probe_budget_.try_consume(now)) return false;
   get_session(neighbor).probe_peer(now);
   return true;
 }
 
-void Neighbors::start_drain(TimePoint now) {
+void LinkMonitor::start_drain(TimePoint now) {
   is_draining_ = true;
   handle_link_change(now);
 }
 
-void Neighbors::handle_link_change(TimePoint now) {
+void LinkMonitor::handle_link_change(TimePoint now) {
   update_isolation(now);
   ++advertisement_version_;
 }
 
-void Neighbors::prepare_feedback(TimePoint now, link::Session& session) {
+void LinkMonitor::send_advertisement(TimePoint now, link::Session& session) {
   Peer& peer = peers_[session.get_tag()];
-  if (peer.session != &session) return;
-  media_handler_.prepare_peer_feedback(now, get_neighbor(session), session);
   // An advertisement waits for feedback, so a change of routes causes no burst of datagrams.
   if (peer.sent_advertisement_version == advertisement_version_) return;
   // Without media, an acknowledgement costs a datagram, which carries the neighbor's advertisement

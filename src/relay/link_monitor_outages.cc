@@ -2,24 +2,24 @@
 // that: it falls silent in both, and then expires.
 #include <utility>
 
-#include "relay/neighbors.h"
+#include "relay/link_monitor.h"
 
 namespace listcast::relay {
 
 // The keepalive bounds the pauses of a neighbor that hears datagrams, but no request among them.
 // The exchanges of a working link are more frequent, so it costs nothing there.
-void Neighbors::set_idle_interval(TimePoint now, link::Session& session, Duration interval) {
+void LinkMonitor::set_idle_interval(TimePoint now, link::Session& session, Duration interval) {
   session.set_idle_interval(now, interval);
   session.set_keepalive_interval(now, interval + kMinIdleInterval);
 }
 
-TimePoint Neighbors::get_peer_deadline(const link::Session* session) {
+TimePoint LinkMonitor::get_peer_deadline(const link::Session* session) {
   if (session == nullptr) return TimePoint::min();
   return session->get_last_receive_time() + telemetry::kSampleInterval +
          (session->receives_frequently() ? 0ns : session->get_keepalive_interval());
 }
 
-void Neighbors::send_outage_notice(TimePoint now, const LinkState& link) {
+void LinkMonitor::send_outage_notice(TimePoint now, const LinkState& link) {
   OutageNotices& notices = peers_[to_integer(link.neighbor)].outage_notices;
   if (link.is_responsive) {
     notices = {};
@@ -38,8 +38,7 @@ void Neighbors::send_outage_notice(TimePoint now, const LinkState& link) {
   }
 }
 
-void Neighbors::handle_outage_notice(TimePoint now, const SocketAddress& source, bool is_answer) {
-  if (!has_control_sessions()) return;
+void LinkMonitor::handle_outage_notice(TimePoint now, const SocketAddress& source, bool is_answer) {
   for (const LinkState& link : routes_.get_links()) {
     Peer& peer = peers_[to_integer(link.neighbor)];
     if (get_peer_address(link.neighbor) != source && peer.session_address != source) continue;
