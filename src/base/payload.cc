@@ -9,7 +9,7 @@ namespace {
 constexpr size_t kSizeStep = 256;
 constexpr size_t kSizeClassCount = 10;
 // Bounds the memory that a burst leaves in the pool.
-constexpr size_t kMaxPooledBlockCount = 8192;
+constexpr size_t kMaxPooledBlockCount = 1024;
 
 // Trivially destructible, so it stays usable while other thread-local objects are destroyed.
 struct FreeList {

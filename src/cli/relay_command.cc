@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <malloc.h>
 
 #include <CLI/App.hpp>
 #include <nlohmann/json.hpp>
@@ -30,6 +31,8 @@ class RelayCommand final : public Command {
   bool is_node() const override { return true; }
 
   ExitCode run_command() override {
+    // With an arena of its own, each thread would retain the memory of its longest backlog.
+    ::mallopt(M_ARENA_MAX, 2);
     options_.run_node(node::run_relay);
     return ExitCode::kSuccess;
   }
