@@ -11,12 +11,17 @@
 #include <thread>
 #include <vector>
 
+#include "io/clock.h"
+
 namespace listcast::io {
 namespace {
 
 constexpr uintptr_t kHugePageSize = 2 << 20;
 // A larger mapping is no heap of a relay, but for example a sanitizer's shadow memory.
 constexpr uintptr_t kMaxMappingSize = 1 << 30;
+// Page faults of all threads wait for a collapse, so a heap that has just grown takes several
+// calls.
+constexpr Duration kMaxCollapseDuration = 10ms;
 
 bool is_nearly_resident(void* range) {
   std::vector<uint8_t> pages(kHugePageSize / getpagesize());
@@ -27,8 +32,8 @@ bool is_nearly_resident(void* range) {
 
 }  // namespace
 
-size_t collapse_resident_memory() {
-  size_t size = 0;
+void collapse_resident_memory() {
+  const Duration max_cpu_time = read_thread_cpu_time() + kMaxCollapseDuration;
   std::ifstream mappings("/proc/self/maps");
   for (std::string line; std::getline(mappings, line);) {
     uintptr_t begin = 0;
@@ -43,12 +48,11 @@ size_t collapse_resident_memory() {
     for (begin += -begin % kHugePageSize; begin + kHugePageSize <= end; begin += kHugePageSize) {
       void* range = reinterpret_cast<void*>(begin);  // NOLINT(performance-no-int-to-ptr)
       if (!is_nearly_resident(range) || madvise(range, kHugePageSize, MADV_COLLAPSE) != 0) continue;
-      size += kHugePageSize;
+      if (read_thread_cpu_time() >= max_cpu_time) return;
       // A page takes about 1 ms, for which a forwarding thread on this processor has waited.
       std::this_thread::yield();
     }
   }
-  return size;
 }
 
 }  // namespace listcast::io

@@ -30,9 +30,15 @@ std::vector<SlotMove> SlotBalancer::report_load(TimePoint now, size_t thread_ind
   const Duration elapsed = now - std::exchange(thread.report_time, now);
   sum_thread_loads();
   // The CPU time of a saturated thread is only a lower bound on its demand.
-  const bool is_jump = load.demand > kJumpDemand;
+  // A burst makes the demand arbitrarily large, so it only decides how many threads to start. Busy
+  // threads that were balanced by it would exchange slots in every report.
+  const double demand =
+      load.demand > kJumpDemand
+          ? std::min(load.demand, 1.0 + static_cast<double>(list_unused_threads().size()))
+          : 0;
+  const bool is_jump = demand > kJumpDemand;
   const double utilization =
-      is_jump ? load.demand : std::max(load.utilization, load.is_saturated ? thread.load : 0);
+      is_jump ? demand : std::max(load.utilization, load.is_saturated ? thread.load : 0);
   const bool is_step = is_jump || load.is_saturated || utilization < thread.load - kLoadDrop;
   const double gain = is_jump ? 1 : std::min(1.0, to_seconds(elapsed) / to_seconds(kSmoothingTime));
 

@@ -124,6 +124,18 @@ TEST_F(SlotBalancerTest, GivesAJumpTheThreadsThatItNeedsInOneReport) {
   }
 }
 
+TEST_F(SlotBalancerTest, ThreadsThatWorkOffABacklogExchangeNoSlots) {
+  SlotWork work;
+  work.fill(100);
+  const auto report_backlog = [&](size_t thread, double demand) {
+    return balancer.report_load(now += 2ms, thread, {1, true, true, demand}, work);
+  };
+  for (const SlotMove& move : report_backlog(0, 16)) balancer.apply_move(now, move);
+  ASSERT_EQ(count_threads(), kThreadCount);
+  for (size_t index = 1; index < 50; ++index)
+    ASSERT_TRUE(report_backlog(index % kThreadCount, index % 3 == 0 ? 16 : 2).empty()) << index;
+}
+
 TEST_F(SlotBalancerTest, UsesAThreadAsSoonAsItHasRoom) {
   set_random_calls(0.9 * kThreadCount);
   run_for(5s);
