@@ -31,6 +31,7 @@ add_dependencies(listcast link_emulator)
 include(cmake/profile.cmake)
 if(BUILD_TESTING)
   enable_testing()
+  add_test(NAME relay_training COMMAND relay_training)
   listcast_add_subdirectories(tests/unit/* tests/* experiments/* examples bench bench/*)
 endif()
 

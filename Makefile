@@ -1,34 +1,26 @@
 JOBS ?= $(shell nproc)
 BUILD_DIRECTORY := build/release
 
-.PHONY: bench-peer bench-webrtc build configure demo optimized package sdk-arm64 test test-clone test-upgrade test-sdk-builds test-full-load test-scenarios sanitize fuzz lint model clean
+.PHONY: bench-peer bench-webrtc build configure configure-profile-guided demo package sdk-arm64 test test-clone test-upgrade test-sdk-builds test-full-load test-scenarios sanitize fuzz lint model clean
 
-build: configure
+build: configure-profile-guided
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target listcast listcast-lab
 
 configure:
 	tools/install-packages sdk build
 	cmake --preset release --log-level=WARNING
 
+# The build directory keeps the setting (cmake/profile.cmake).
+configure-profile-guided:
+	tools/install-packages sdk build
+	cmake --preset release --log-level=WARNING -DLISTCAST_PROFILE_GUIDED=ON
+
 demo: configure
 	tools/install-packages demo
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target listcast
 	/usr/bin/python3 -B -u tools/demo.py
 
-# Builds build/optimized/bin/listcast with a profile of a relay under load (cmake/profile.cmake). The
-# training run may miss the benchmark's limits, so only its profile is checked.
-optimized: configure
-	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target listcast-bench
-	cmake --preset optimized --log-level=WARNING -DLISTCAST_PROFILE=generate
-	cmake --build build/optimized -j $(JOBS) --target listcast
-	find build/optimized -name '*.gcda' -delete
-	-$(BUILD_DIRECTORY)/bin/listcast-bench trial --relay-program build/optimized/bin/listcast --calls 20 \
-	  --duration 5 --packet-interval-us 1000 --no-sender-gso --link-loss-percent 0.2
-	test -f build/optimized/src/relay/CMakeFiles/listcast_relay.dir/forwarding.cc.gcda
-	cmake --preset optimized --log-level=WARNING -DLISTCAST_PROFILE=use
-	cmake --build build/optimized -j $(JOBS) --target listcast
-
-package: configure
+package: configure-profile-guided
 	tools/install-packages package
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target listcast listcast_shared
 	rm -rf build/packages
@@ -119,7 +111,7 @@ lint: configure
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS)
 	tools/lint
 
-bench-peer: configure
+bench-peer: configure-profile-guided
 	tools/install-packages bench
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target listcast listcast-bench
 	$(BUILD_DIRECTORY)/bin/listcast-bench compare
