@@ -70,7 +70,7 @@ struct Routing {
   TimePoint isolation_time;
 };
 
-// What the cores of one relay share (docs/architecture.md, "Threads"). Thread-safe.
+// What the cores of one relay share (docs/relay.md, "Threads"). Thread-safe.
 class CoreGroup {
  public:
   // `wake_core` is called, on any thread, with the index of a core whose mailbox is no longer

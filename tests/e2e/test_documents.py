@@ -1,9 +1,10 @@
-"""Every relative link in the Markdown files leads to a file, and to a heading of it."""
+"""The Markdown files agree with the repository: their links, and the changelog's version."""
 
+import json
 import re
 from pathlib import Path
 
-from harness.local_cluster import SOURCE_DIRECTORY
+from harness.local_cluster import SOURCE_DIRECTORY, run_listcast
 
 PATTERNS = ("*.md", "docs/*.md", "journal/*.md")
 
@@ -32,3 +33,10 @@ def test_links_and_anchors_exist() -> None:
         if not is_valid_link(path, link)
     ]
     assert not broken_links, "\n".join(broken_links)
+
+
+def test_program_npm_package_and_changelog_have_one_version() -> None:
+    version = run_listcast("--version").stdout.split()[-1]
+    for name in ("package.json", "package-lock.json"):
+        assert json.loads((SOURCE_DIRECTORY / "web" / name).read_text())["version"] == version
+    assert f"\n## {version}\n" in (SOURCE_DIRECTORY / "CHANGELOG.md").read_text()
