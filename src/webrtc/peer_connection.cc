@@ -8,10 +8,10 @@ namespace listcast::webrtc {
 namespace {
 
 constexpr std::string_view kFeedbackName = "gateway";
-constexpr Duration kFeedbackInterval = 55ms;
+constexpr Duration kFeedbackInterval = 50ms;
 constexpr Duration kReportInterval = 500ms;
 // Periodic RTCP leaves up to this much earlier if it can end a batch, which saves a send.
-constexpr Duration kRtcpAdvance = 10ms;
+constexpr Duration kRtcpAdvance = 7ms;
 // Older audio is too late to play, and its browser may have sent newer audio through another
 // gateway.
 constexpr Duration kMaxAudioReadDelay = 400ms;

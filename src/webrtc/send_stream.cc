@@ -17,6 +17,14 @@ constexpr Duration kDecodingTimeout = 3s;
 constexpr Duration kMaxDecodingDelay = 1s;
 constexpr uint8_t kVp8ExtensionBit = 0x80;
 
+// Of `packet`, which may be null, or of its duplicate.
+bool has_arrived(const OutgoingPacket* packet) {
+  for (; packet != nullptr; packet = packet->duplicate.get()) {
+    if (packet->status == OutgoingPacket::Status::kArrived) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 SendStream::SendStream(const MediaSection& section, uint32_t ssrc, Downlink& downlink,
@@ -270,7 +278,7 @@ void SendStream::trim_history(TimePoint now) {
   const TimePoint expiry_time = std::min(now, history_.back().packet->send_time) - kHistoryDuration;
   for (; history_.size() > 1; history_.pop_front()) {
     OutgoingPacket& oldest = *history_.front().packet;
-    if (oldest.status == OutgoingPacket::Status::kArrived) continue;
+    if (has_arrived(&oldest) || has_arrived(history_.front().last_retransmission.get())) continue;
     if (history_.size() < kMaxHistorySize && oldest.send_time >= expiry_time) return;
     const uint16_t age = newest_sequence_ - oldest.sequence;
     unexpired_packet_count_ = std::min<uint64_t>(unexpired_packet_count_, age);

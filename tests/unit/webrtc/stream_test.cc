@@ -121,6 +121,19 @@ TEST_F(StreamTest, RandomLossIsRepairedWithoutKeyframes) {
   EXPECT_LT(counters_.retransmitted_packet_count, 0.08 * delivered_count_);
 }
 
+TEST_F(StreamTest, RepairedPacketDoesNotKeepLaterOnesInTheHistory) {
+  run_for(1s);
+  link_.set_loss(100);
+  run_for(33ms);
+  link_.set_loss(0);
+  run_for(400ms);
+  ASSERT_EQ(gap_count_, 0);
+  ASSERT_EQ(counters_.retransmitted_packet_count, kPacketsPerFrame);
+  // These packets have arrived, and followed the lost frame.
+  for (int age = 30; age < 60; ++age) sender_.repair_packet(now_, next_sequence_ - age);
+  EXPECT_EQ(counters_.retransmitted_packet_count, kPacketsPerFrame);
+}
+
 TEST_F(StreamTest, NarrowLinkIsMeasuredAndDropsWholeFramesUntilItWidens) {
   downlink_.set_demand({1.5e6, true});
   link_.set_rate(now_, 800e3);
