@@ -66,9 +66,9 @@ TEST_F(WatchTest, MemberThatHasMovedOftenGetsAChangeAndItsAbandonedSessionsGetNo
 // The members of the busiest site, 15% of all, resume at once when its gateways are lost.
 TEST_F(WatchTest, KnownIssueResumptionsRaiseTheRequestRateByAtMostHalf) {
   start_cluster();
-  std::vector<TestClient*> members;
+  std::vector<TestClient*> members(60);
   for (int index = 0; index < 60; ++index)
-    members.push_back(&join("member" + std::to_string(index), "call" + std::to_string(index / 5)));
+    members[index] = &join("member" + std::to_string(index), "call" + std::to_string(index / 5));
   run_for(20s);
   const size_t usual_count = count_client_datagrams(30s) / 6;
   for (const TestClient* member : std::span(members).first(9)) resume_member(*member);
