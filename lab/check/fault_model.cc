@@ -27,7 +27,8 @@ bool is_restart(FaultAction action) {
 }
 
 bool is_outage(FaultAction action) {
-  return action == FaultAction::kKill || action == FaultAction::kPause || is_restart(action);
+  return action == FaultAction::kKill || action == FaultAction::kPause ||
+         action == FaultAction::kDrain || is_restart(action);
 }
 
 // In either direction: a session needs both.

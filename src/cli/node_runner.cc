@@ -88,7 +88,7 @@ void deregister_node(const node::NodeOptions& options, const fleet::Registration
 
 }  // namespace
 
-void run_following_node(const node::NodeOptions& options, const NodeFunction& run_node) {
+bool run_following_node(const node::NodeOptions& options, const NodeFunction& run_node) {
   cluster::ConfigSource& source = *options.config_source;
   const auto is_listed = [&] {
     return cluster::find_node(cluster::list_nodes(source.load_config()), options.name) != nullptr;
@@ -96,7 +96,10 @@ void run_following_node(const node::NodeOptions& options, const NodeFunction& ru
   if (!is_listed()) {
     adopt_stored_config(options);
     // The node reports that error.
-    if (!is_listed()) return run_node(options);
+    if (!is_listed()) {
+      run_node(options);
+      return false;
+    }
   }
   // The follower's thread must not take the node's signals.
   const io::SignalReader signals{SIGHUP, SIGINT, SIGTERM};
@@ -106,6 +109,7 @@ void run_following_node(const node::NodeOptions& options, const NodeFunction& ru
                                  fleet::ConfigFollower::kTickInterval,
                                  [&] { follower.handle_tick(io::read_clock()); });
   run_node(options);
+  return follower.is_removed();
 }
 
 void RegistrationOptions::add_options(CLI::App& app) {
@@ -150,8 +154,8 @@ void RegistrationOptions::add_options(CLI::App& app) {
 
 void RegistrationOptions::run_node(const NodeFunction& run_node) {
   if (directory_urls_.empty()) {
-    return run_following_node(node_options_.get_node_options(/*needs_data_directory=*/false),
-                              run_node);
+    run_following_node(node_options_.get_node_options(/*needs_data_directory=*/false), run_node);
+    return;
   }
   const char* kind = registration_.is_gateway ? "gateway" : "relay";
   const node::NodeOptions options = node_options_.get_options_without_file(
@@ -164,19 +168,28 @@ void RegistrationOptions::run_node(const NodeFunction& run_node) {
   io::SignalReader stop_signals{SIGINT, SIGTERM};
   io::EventLoop loop;
   loop.add_reader(stop_signals.get_descriptor(), [] {});
+  std::string logged_problem;
   for (bool is_done = false; !is_done;) {
     try {
       register_node(options);
       is_done = true;
     } catch (const HttpError& error) {
       if (error.get_status() == 401) throw;
-      spdlog::warn("{} waits for the directory: {}", options.name, error.what());
+      if (std::exchange(logged_problem, error.what()) != error.what())
+        spdlog::warn("{} waits for the directory: {}", options.name, error.what());
       loop.run_once(io::read_clock() + kRetryInterval);
       if (stop_signals.read_signal()) return;
     }
   }
   const absl::Cleanup leave_cluster = [&] { deregister_node(options, registration_); };
-  run_following_node(options, run_node);
+  // A supervisor then restarts it, which repairs a directory that has lost its registrations.
+  if (run_following_node(options, run_node)) {
+    throw CommandError(
+        ExitCode::kFailure,
+        fmt::format(
+            "{} was removed from the cluster file while it ran; its next start registers it again",
+            options.name));
+  }
 }
 
 std::vector<SocketAddress> RegistrationOptions::list_directory_nodes(
@@ -212,7 +225,13 @@ void RegistrationOptions::register_node(const node::NodeOptions& options) {
   }
   const ClusterConfig config = fleet::fetch_first_config(nodes, /*current=*/nullptr, keys);
   check_name_is_free(config, keys, options.name);
-  source.adopt_config(fleet::submit_registration(config, keys, registration_));
+  ClusterConfig saved_config = fleet::submit_registration(config, keys, registration_);
+  if (!is_registered(saved_config, registration_)) {
+    throw CommandError(
+        ExitCode::kFailure,
+        fmt::format("another host has just registered as {}; choose another --name", options.name));
+  }
+  source.adopt_config(std::move(saved_config));
   spdlog::info("{} is in revision {} of the cluster file", options.name,
                source.get_config()->revision);
 }

@@ -11,8 +11,9 @@ namespace listcast::cli {
 // Returns when the node has stopped.
 using NodeFunction = std::function<void(const node::NodeOptions&)>;
 
-// If the cluster file lacks the node, it first asks the directory for a later one.
-void run_following_node(const node::NodeOptions& options, const NodeFunction& run_node);
+// If the cluster file lacks the node, it first asks the directory for a later one. Returns whether
+// a revision has removed the node.
+bool run_following_node(const node::NodeOptions& options, const NodeFunction& run_node);
 
 // The options of a relay or gateway, which can also add itself to the cluster.
 class RegistrationOptions {

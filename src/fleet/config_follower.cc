@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
+#include <csignal>
 #include <nlohmann/json.hpp>
 
 #include "cluster/config_error.h"
@@ -37,6 +39,7 @@ ConfigFollower::ConfigFollower(cluster::ConfigSource& source, std::filesystem::p
 }
 
 void ConfigFollower::handle_tick(TimePoint now) {
+  if (is_removed_) return;
   if (now >= poll_time_) poll_directory(now);
   while (!downloads_.empty() && now >= downloads_.front().release_time) {
     source_.adopt_config(std::move(downloads_.front().config));
@@ -44,7 +47,15 @@ void ConfigFollower::handle_tick(TimePoint now) {
     reload_time_ = now;
     retry_delay_ = kPollInterval;
   }
-  if (now >= reload_time_) request_reload(now);
+  if (now < reload_time_) return;
+  const auto config = source_.get_config();
+  const bool can_drain =
+      node_.key_role == cluster::KeyRole::kRelay || node_.key_role == cluster::KeyRole::kGateway;
+  if (!can_drain || cluster::find_node(cluster::list_nodes(*config), node_.name) != nullptr)
+    return request_reload(now);
+  spdlog::warn("revision {} of the cluster file no longer lists {}", config->revision, node_.name);
+  is_removed_ = true;
+  ::kill(::getpid(), SIGTERM);
 }
 
 void ConfigFollower::poll_directory(TimePoint now) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 
 #include "base/random.h"
@@ -9,7 +10,8 @@
 namespace listcast::fleet {
 
 // Makes a running node reload each revision that the directory stores. It calls the node's own
-// /v1/reload, so the node checks the file as it checks one that was installed by hand.
+// /v1/reload, so the node checks the file as it checks one that was installed by hand. A relay or a
+// gateway that a revision no longer lists gets SIGTERM instead, and so drains.
 class ConfigFollower {
  public:
   static constexpr Duration kTickInterval = 250ms;
@@ -20,6 +22,8 @@ class ConfigFollower {
 
   // One thread calls it every kTickInterval. It blocks.
   void handle_tick(TimePoint now);
+  // Thread-safe.
+  bool is_removed() const { return is_removed_; }
 
  private:
   struct Download {
@@ -43,6 +47,7 @@ class ConfigFollower {
   // kNever while the node runs the newest released file.
   TimePoint reload_time_ = kNever;
   Duration retry_delay_{};
+  std::atomic<bool> is_removed_ = false;
 };
 
 }  // namespace listcast::fleet

@@ -134,6 +134,35 @@ def test_apply_keeps_other_changes_and_reports_the_nodes_that_it_missed(cluster)
     assert "telemetry = false" in cluster.cluster_file.read_text()
 
 
+def test_node_that_a_change_removes_drains(cluster):
+    start_registered_node(cluster, "gateway", "new", *cluster.allocate_hosts(1))
+    wait_for_running_nodes(cluster)
+    with start_discovering_load(cluster, 4) as load:
+        cluster.run_command("cluster", "fetch")
+        cluster.run_command("cluster", "remove-gateway", "new")
+        cluster.run_command("cluster", "remove-relay", "site-0-relay-0")
+        cluster.run_command("cluster", "apply")
+        assert [cluster.wait_for_exit(name) for name in ("new", "site-0-relay-0")] == [1, 0]
+        load.check_delivery()
+    assert "its next start registers it again" in cluster.get_log_file("new").read_text()
+
+
+def test_one_of_two_hosts_with_one_name_registers(cluster):
+    first_host, *hosts = cluster.allocate_hosts(3)
+    # The two then wait for the same revision.
+    start_registered_node(cluster, "relay", "earlier", first_host)
+    wait_until(lambda: "is in revision" in cluster.get_log_file("earlier").read_text())
+    for name, host in zip(("first", "second"), hosts):
+        arguments = list_register_arguments(cluster, "relay", name, host)
+        arguments[arguments.index("--name") + 1] = "twin"
+        with cluster.get_log_file(name).open("ab") as log:
+            cluster.processes[name] = start_process([LISTCAST, *arguments], stdout=log, stderr=log)
+    [loser] = wait_until(
+        lambda: [name for name in ("first", "second") if cluster.processes[name].poll() == 1])
+    assert "choose another --name" in cluster.get_log_file(loser).read_text()
+    wait_until(lambda: list_states(cluster).get("twin") == "ready")
+
+
 def test_restore_keeps_a_registration(own_cluster):
     cluster = own_cluster
     start_registered_node(cluster, "relay", "new", *cluster.allocate_hosts(1))
