@@ -111,6 +111,18 @@ class Upgrade:
             if name == names[(len(names) - 1) // 2]:
                 self.restart_node(name, signal.SIGKILL)
 
+    def use_new_features(self, call: str) -> None:
+        """What the upgraded cluster newly offers works beside clients of the previous release."""
+        cluster = self.cluster
+        self.steps.append((time.time(), "new features"))
+        cluster.run_command("call", "update", call, "--metadata", "upgraded")
+        cluster.run_command("call", "update-member", call, "sdk-previous-2", "--name", "Ann")
+        cluster.run_command("directory", "backup", cluster.directory / "backup")
+        cluster.run_command("cluster", "add-relay", "site-0", *cluster.allocate_hosts(1))
+        cluster.run_command("cluster", "apply")
+        cluster.start_all()
+        time.sleep(STEP_INTERVAL_SECONDS)
+
     def find_step(self, event_time: float) -> str:
         return max((step for step in self.steps if step[0] <= event_time), default=(0, ""))[1]
 
@@ -214,6 +226,7 @@ def test_rolling_upgrade_loses_nothing(make_cluster: Any, order: str) -> None:
                     pairs["dan -> cat"] = connect_browser(other, "cat", "site-0")
                     pairs["cat -> dan"] = connect_browser(other, "dan", "site-2")
                     wait_for_frames(pairs["cat -> dan"])
+        upgrade.use_new_features("load-0")
         time.sleep(1)
 
         flows = {name: read_arrivals(page) for name, page in pairs.items()}
