@@ -50,7 +50,7 @@ directory::Backup describe_directory(const cluster::ClusterConfig& config,
 
 size_t count_calls(const directory::ShardContent& content) {
   return std::ranges::count_if(
-      content.values, [](const auto& entry) { return !entry.second.second->members().empty(); });
+      content.values, [](const auto& entry) { return directory::is_active(*entry.second.second); });
 }
 
 std::string format_unix_time(int64_t time_ms) {

@@ -129,6 +129,15 @@ def test_admin_token_alone_reads_no_register(directory, tmp_path):
     assert "[[directory_link]]" in directory.run_command(*arguments, exit_code=2).stderr
 
 
+def test_created_call_without_members_is_counted_and_restored(directory, tmp_path):
+    backup = tmp_path / "backup"
+    directory.run_command("call", "create", "empty")
+    assert directory.run_json("directory", "backup", backup)["call_count"] == 1
+    replace_disks(directory)
+    assert directory.run_json("directory", "restore", backup, "--keep-members")["call_count"] == 1
+    assert list_calls(directory) == {"empty"}
+
+
 def test_remaining_disks_restore_only_the_stopped_shards(directory, context, tmp_path):
     clients = join_calls(directory, context)
     wait_until(lambda: 3 * len(CALLS) == sum(
