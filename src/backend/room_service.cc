@@ -335,6 +335,15 @@ http::HttpResponse make_twirp_error(std::string_view code, const std::string& me
 http::HttpResponse run_twirp_request(const DirectoryAdmin& directory,
                                      const std::vector<cluster::TokenKey>& keys,
                                      const TwirpRequest& request) {
+  if (request.method == kCheckTokenMethod) {
+    const auth::TokenResult token =
+        auth::verify_token(keys, request.token, io::read_wall_clock(),
+                           directory.cluster->directory.max_token_lifetime);
+    if (token.claims) return {.body = "{}", .content_type = "application/json"};
+    return make_twirp_error(
+        "unauthenticated",
+        fmt::format("{}: {}", token.is_expired ? "token_expired" : "invalid_token", token.error));
+  }
   try {
     const RoomService service(directory, read_grants(keys, request.token));
     return get_handler(request.method)(service, request);

@@ -8,6 +8,9 @@ namespace listcast::backend {
 // Its capture group is the service and the method.
 inline constexpr const char* kTwirpPattern = "/twirp/(.*)";
 
+// Answers 401 unless the request's token is a valid one for a join. It is no method of LiveKit.
+inline constexpr const char* kCheckTokenMethod = "listcast.Gateway/CheckToken";
+
 struct TwirpRequest {
   // Such as "livekit.RoomService/ListRooms".
   std::string method;

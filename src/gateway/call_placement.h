@@ -17,6 +17,10 @@ class CallPlacement {
   void set_load(size_t thread_index, double utilization, bool admits_joins);
   // Returns the index of the session's thread.
   size_t add_session(uint64_t session_id, const std::string& call_name);
+  bool has_call(const std::string& call_name) {
+    const std::lock_guard lock(mutex_);
+    return calls_.contains(call_name);
+  }
   // Ignores an unknown session.
   void remove_session(uint64_t session_id);
 

@@ -15,6 +15,7 @@
 #include "gateway/gateway_status.h"
 #include "gateway/leave_api.h"
 #include "gateway/livekit/livekit_api.h"
+#include "gateway/livekit/livekit_signaling.h"
 #include "gateway/public_api.h"
 #include "gateway/sdk_service.h"
 #include "gateway/signaling_dispatcher.h"
@@ -35,6 +36,8 @@ namespace {
 // Spans a poll of the monitors, which would otherwise take the exit for a crash.
 constexpr Duration kMinDrainDuration = 2s;
 constexpr Duration kDrainPollInterval = 50ms;
+// Their clients resume at the gateway that they have, without a handshake.
+constexpr size_t kForwardedClosesPerPoll = 10;
 // Huge pages save a loaded gateway about 3% (journal/gateway-event-loop.md).
 constexpr Duration kCollapseInterval = 500ms;
 constexpr double kMinCollapseUtilization = 0.1;
@@ -65,8 +68,7 @@ class GatewayNode {
                                        [this](const http::HttpRequest&, const auto& websocket) {
                                          return dispatcher_.accept_json_websocket(websocket);
                                        });
-    add_livekit_routes(
-        public_server_, dispatcher_, [this] { return get_config(); }, is_draining_);
+    livekit_api_.add_routes(public_server_);
     add_whip_routes(public_server_, dispatcher_);
     sdk_service_.add_routes(public_server_);
     add_leave_route(
@@ -96,8 +98,11 @@ class GatewayNode {
     for (TimePoint now; !should_stop(now); now = io::read_clock()) {
       loop_time_ = io::read_clock();
       if (now >= collapse_time_) collapse_memory(now);
+      if (now >= forwarding_end_time_)
+        livekit_api_.get_forwarder().close_sessions(kForwardedClosesPerPoll);
       loop_.run_once(stop_time_ == kNever ? collapse_time_ : now + kDrainPollInterval);
     }
+    livekit_api_.get_forwarder().stop();
     spdlog::info("gateway {} stops", get_node().name);
   }
 
@@ -212,6 +217,7 @@ class GatewayNode {
     spdlog::info("gateway {} drains", get_node().name);
     const Duration timeout = config_->topology->get_config().relay.drain_timeout;
     stop_time_ = std::min(stop_time_, io::read_clock() + timeout);
+    forwarding_end_time_ = io::read_clock() + LiveKitSignaling::kMigrationDelay;
     const size_t session_count = count_sessions();
     if (session_count > 0) earliest_stop_time_ = io::read_clock() + kMinDrainDuration;
     const auto pacer = std::make_shared<DrainPacer>(session_count, timeout);
@@ -219,10 +225,10 @@ class GatewayNode {
         [&](MediaThread& thread) { thread.get_core().start_drain(io::read_clock(), pacer); });
   }
 
-  size_t count_sessions() const {
+  size_t count_sessions() {
     const std::vector<size_t> counts = threads_.visit_threads(
         [](MediaThread& thread) { return thread.get_core().count_sessions(); });
-    return std::reduce(counts.begin(), counts.end());
+    return std::reduce(counts.begin(), counts.end(), livekit_api_.get_forwarder().count_sessions());
   }
 
   bool should_stop(TimePoint now) {
@@ -287,6 +293,10 @@ class GatewayNode {
   // When the main thread, which handles signals and drains, last ran.
   std::atomic<TimePoint> loop_time_ = io::read_clock();
   SdkService sdk_service_;
+  LiveKitApi livekit_api_{dispatcher_, [this] { return get_config(); }, is_draining_,
+                          options_.tls.has_value()};
+  // When a drain starts to close the WebSockets that this gateway forwards.
+  TimePoint forwarding_end_time_ = kNever;
   http::Server public_server_;
   admin::AdminServer admin_server_;
 };

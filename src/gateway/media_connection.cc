@@ -11,6 +11,9 @@ constexpr size_t kMaxPendingNegotiationCount = 8;
 // the nonces of SRTP.
 constexpr uint32_t kSsrcStep = 1 << 18;
 constexpr uint64_t kRecordSequenceStep = 1 << 20;
+// libwebrtc's feedback is wrong after a transport-wide number that is lower than an earlier one,
+// or half of their range higher.
+constexpr uint16_t kTransportSequenceStep = 1 << 14;
 // Firefox accepts slightly more.
 constexpr uint64_t kMaxRecordSequence = uint64_t{1} << 34;
 
@@ -48,6 +51,9 @@ void MediaConnection::handle_offer(const OfferMessage& message) {
 }
 
 void MediaConnection::confirm_answer() {
+  // Media would be lost, and count as congestion.
+  has_deferred_confirmation_ = awaits_route_;
+  if (awaits_route_) return;
   if (pending_negotiation_count_ == 0) return connection_.confirm_answer();
   post_negotiation_job([this] { return [this](TimePoint) { connection_.confirm_answer(); }; });
 }
@@ -97,9 +103,17 @@ void MediaConnection::send_data(ByteView data) {
 
 std::optional<TransportHandover> MediaConnection::export_transport() {
   if (!data_ || data_->keys.srtp.profile != webrtc::SrtpProfile::kAesGcm) return std::nullopt;
+  if (!awaits_route_) data_->transport_sequence = connection_.get_downlink().get_next_sequence();
   return TransportHandover{seal_transport_keys(resources_, data_->keys),
                            connection_.get_highest_ssrc(), data_->records.get_next_sequence(),
-                           connection_.list_rollover_counts()};
+                           data_->transport_sequence, connection_.list_rollover_counts()};
+}
+
+bool MediaConnection::is_handover_outdated() {
+  if (!data_ || awaits_route_ || data_->keys.srtp.profile != webrtc::SrtpProfile::kAesGcm)
+    return false;
+  const uint16_t count = connection_.get_downlink().get_next_sequence() - data_->transport_sequence;
+  return count >= kTransportSequenceStep / 2;
 }
 
 bool MediaConnection::continue_transport(const TransportHandover& handover) {
@@ -113,7 +127,11 @@ bool MediaConnection::continue_transport(const TransportHandover& handover) {
   connection_.continue_session(keys->srtp, keys->local_fingerprint, first_ssrc,
                                handover.rollover_counts);
   data_.reset(new DataTransport{
-      *keys, {keys->records, resources_.random(), handover.record_sequence + kRecordSequenceStep}});
+      *keys,
+      {keys->records, resources_.random(), handover.record_sequence + kRecordSequenceStep},
+      handover.transport_sequence});
+  connection_.get_downlink().set_next_sequence(handover.transport_sequence +
+                                               kTransportSequenceStep);
   dtls_.skip_handshake();
   return awaits_route_ = true;
 }
@@ -167,6 +185,7 @@ void MediaConnection::handle_dtls_result(TimePoint now, const DtlsServer::Result
 void MediaConnection::handle_timeout(TimePoint now) {
   if (awaits_route_ && ice_.has_route()) {
     awaits_route_ = false;
+    if (has_deferred_confirmation_) confirm_answer();
     handler_.handle_connected(now, {role_});
   }
   if (now >= keepalive_time_) {

@@ -40,6 +40,8 @@ class MediaConnection final : private IceServer::Session::Handler {
   void send_data(ByteView data);
   // Returns nothing unless the connection has data channels, and AES-GCM for them and for SRTP.
   std::optional<TransportHandover> export_transport();
+  // Whether the browser needs a new result of export_transport.
+  bool is_handover_outdated();
   // Continues without a handshake. It precedes the first offer, and the browser needs a new result
   // of export_transport before the first answer. Returns false if `handover` is unusable.
   bool continue_transport(const TransportHandover& handover);
@@ -70,6 +72,8 @@ class MediaConnection final : private IceServer::Session::Handler {
   struct DataTransport {
     TransportKeys keys;
     webrtc::DtlsRecordLayer records;
+    // That of the last handover.
+    uint16_t transport_sequence = 0;
   };
 
   CoreResources& resources_;
@@ -79,6 +83,7 @@ class MediaConnection final : private IceServer::Session::Handler {
   bool accepts_data_channels_ = false;
   // Whether continue_transport has been called, and ICE has yet to find a route.
   bool awaits_route_ = false;
+  bool has_deferred_confirmation_ = false;
   TimePoint keepalive_time_;
   // Whether a datagram has left since keepalive_time_ was set.
   bool has_sent_datagram_ = false;

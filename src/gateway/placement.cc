@@ -26,10 +26,13 @@ topology::SiteIndex get_own_site(const GatewayConfig& config) {
 
 }  // namespace
 
+Gateways rank_own_site(const GatewayConfig& config, std::string_view call_name) {
+  return config.topology->rank_gateways(get_own_site(config), topology::hash_call_name(call_name));
+}
+
 const cluster::GatewayNode& find_preferred_gateway(const GatewayConfig& config,
                                                    std::string_view call_name) {
-  return *config.topology->rank_gateways(get_own_site(config), topology::hash_call_name(call_name))
-              .at(0);
+  return *rank_own_site(config, call_name).at(0);
 }
 
 Gateways list_gateways(const GatewayConfig& config, std::string_view call_name) {

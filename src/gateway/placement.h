@@ -7,6 +7,9 @@
 
 namespace listcast::gateway {
 
+// Returns the gateways of this one's site in the call's order of preference.
+std::vector<const cluster::GatewayNode*> rank_own_site(const GatewayConfig& config,
+                                                       std::string_view call_name);
 // Returns the gateway of this one's site at which the call's browsers gather.
 const cluster::GatewayNode& find_preferred_gateway(const GatewayConfig& config,
                                                    std::string_view call_name);

@@ -19,6 +19,7 @@ class SignalingDispatcher {
   // For a protocol whose HTTP request names the call. The name need not be verified.
   http::WebSocketCallbacks accept_websocket(const std::string& call_name,
                                             const SignalingFactory& create_signaling);
+  bool has_call(const std::string& name) const { return threads_.get_placement().has_call(name); }
   // For Listcast's own protocol, whose first message names the call.
   http::WebSocketCallbacks accept_json_websocket(const std::shared_ptr<http::WebSocket>& websocket);
   // A LeaveHandler.
@@ -41,7 +42,7 @@ class SignalingDispatcher {
 
   MediaThreadPool& threads_;
   const ConfigSource get_config_;
-  GatewayCore::SessionId last_session_id_ = 0;
+  std::atomic<GatewayCore::SessionId> last_session_id_ = 0;
 };
 
 }  // namespace listcast::gateway

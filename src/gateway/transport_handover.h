@@ -14,12 +14,14 @@ struct TransportKeys {
   std::string local_fingerprint;
 };
 
-// It stays valid as long as a resumption record, while the connection advances.
+// It stays valid as long as a resumption record, or until MediaConnection::is_handover_outdated.
 struct TransportHandover {
   // Only gateways can read them.
   std::string sealed_keys;
   uint32_t highest_ssrc = 0;
   uint64_t record_sequence = 0;
+  // See webrtc::Downlink::get_next_sequence.
+  uint16_t transport_sequence = 0;
   // Those above 0 of the browser's RTP streams, by SSRC.
   std::map<uint32_t, uint32_t> rollover_counts;
 };

@@ -181,7 +181,7 @@ class AsyncClient::Implementation {
     ErrorCode error = asio::error::host_not_found;
     while (std::shared_ptr<Stream> stream = co_await race.take_stream(error)) {
       stream->set_timeout(timeout);
-      stream->set_server_name(url.host);
+      stream->set_server_name(url.server_name.empty() ? url.host : url.server_name);
       co_await stream->async_handshake(asio::redirect_error(use_awaitable, error));
       if (!error) co_return stream;
       if (const std::string defect = stream->describe_certificate_defect(); !defect.empty()) {

@@ -12,7 +12,7 @@ namespace listcast::http {
 
 struct RouteEntry {
   Route route;
-  std::variant<RequestHandler, DeferredHandler, WebSocketHandler> handler;
+  std::variant<RequestHandler, DeferredHandler, WebSocketHandler, UpgradeHandler> handler;
   Execution execution = Execution::kEventLoop;
   size_t pending_request_count = 0;
 };

@@ -28,6 +28,7 @@ namespace {
 using asio::awaitable;
 using asio::use_awaitable;
 
+constexpr int kUpgradeStatus = 101;
 constexpr size_t kResponseBytesPerTimeout = 1024 * 1024;
 // Keeps the event loop from spinning while the process has no free file descriptor.
 constexpr std::chrono::milliseconds kAcceptRetryDelay{10};
@@ -180,14 +181,22 @@ class Server::Implementation {
       header.request.peer_host = connection->stream.get_peer_host();
       RouteEntry& entry = router.match_request(header);
       if (const auto* handler = std::get_if<WebSocketHandler>(&entry.handler)) {
+        admit_websocket(*connection, header);
         upgrade_connection(connection, header, *handler);
         co_return false;
       }
-      if (entry.route.check_access && !connection->is_authorized->exchange(true))
-        wait_for_peer(*connection);
-      header.request.body = co_await read_body(*connection, header.body_size);
-      connection->leave_list();
-      response = co_await dispatch_request(entry, header.request);
+      if (const auto* handler = std::get_if<UpgradeHandler>(&entry.handler)) {
+        admit_websocket(*connection, header);
+        response = co_await await_upgrade(connection, header, *handler);
+        if (response.status == kUpgradeStatus) co_return false;
+        header.is_keep_alive = false;
+      } else {
+        if (entry.route.check_access && !connection->is_authorized->exchange(true))
+          wait_for_peer(*connection);
+        header.request.body = co_await read_body(*connection, header.body_size);
+        connection->leave_list();
+        response = co_await dispatch_request(entry, header.request);
+      }
     } catch (const std::exception& error) {
       response = make_error_response(error);
       header.is_keep_alive = false;  // The body may be unread.
@@ -265,19 +274,47 @@ class Server::Implementation {
     }
   }
 
-  void upgrade_connection(const std::shared_ptr<Connection>& connection,
-                          const RequestHeader& header, const WebSocketHandler& handler) {
-    if (!header.is_websocket_upgrade || header.body_size > 0 || !connection->input.empty()) {
+  // Returns the refusal, or kUpgradeStatus.
+  awaitable<HttpResponse> await_upgrade(std::shared_ptr<Connection> connection,
+                                        const RequestHeader& header,
+                                        const UpgradeHandler& handler) {
+    const auto accepted_handler = std::make_shared<WebSocketHandler>();
+    const DeferredHandler ask_handler = [&](const HttpRequest& request, const Responder& respond) {
+      handler(request, [accepted_handler, respond](auto decision) {
+        if (decision.index() == 1) *accepted_handler = std::get<1>(std::move(decision));
+        respond(decision.index() == 1 ? HttpResponse{kUpgradeStatus} : std::get<0>(decision));
+      });
+    };
+    const auto deadline = std::chrono::steady_clock::now() + options_.request_timeout;
+    HttpResponse response = co_await await_response(ask_handler, header.request, deadline);
+    if (response.status == kUpgradeStatus) {
+      check_peer(*connection);
+      upgrade_connection(connection, header, *accepted_handler);
+    }
+    co_return response;
+  }
+
+  // A request can be a join. After a pause of this process, its client may have joined elsewhere.
+  void check_peer(Connection& connection) const {
+    if (is_stopping_) throw HttpError(503, "the server is stopping");
+    if (connection.stream.has_peer_closed())
+      throw HttpError(408, "the client has closed the connection");
+  }
+
+  void admit_websocket(Connection& connection, const RequestHeader& header) {
+    if (!header.is_websocket_upgrade || header.body_size > 0 || !connection.input.empty()) {
       throw HttpError(400, fmt::format("{} accepts only a WebSocket upgrade", header.path));
     }
     if (is_stopping_ || (websockets_.size() >= options_.max_websocket_count &&
                          !Connection::close_unauthorized_connection(websockets_))) {
       throw HttpError(503, fmt::format("{} WebSockets are already open", websockets_.size()));
     }
-    // A request can be a join. After a pause of this process, its client may have joined elsewhere.
-    if (connection->stream.has_peer_closed())
-      throw HttpError(408, "the client has closed the connection");
-    connection->join_list(websockets_);
+    check_peer(connection);
+    connection.join_list(websockets_);
+  }
+
+  void upgrade_connection(const std::shared_ptr<Connection>& connection,
+                          const RequestHeader& header, const WebSocketHandler& handler) {
     connection->expect_input();
     start_websocket_session(connection, header.request, handler, options_.websocket_idle_timeout);
   }
@@ -307,6 +344,10 @@ void Server::add_route(Route route, RequestHandler handler, Execution execution)
 }
 
 void Server::add_deferred_route(Route route, DeferredHandler handler) {
+  implementation_->router.add_entry({std::move(route), std::move(handler)});
+}
+
+void Server::add_deferred_websocket_route(Route route, UpgradeHandler handler) {
   implementation_->router.add_entry({std::move(route), std::move(handler)});
 }
 

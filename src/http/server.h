@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <variant>
 
 #include "http/message.h"
 #include "http/tls_options.h"
@@ -54,6 +55,12 @@ using Responder = std::function<bool(HttpResponse)>;
 // request timeout, the status is 504.
 using DeferredHandler = std::function<void(const HttpRequest&, const Responder&)>;
 
+// Takes a refusal, or the handler for the upgraded connection. That is dropped unused if the client
+// has gone. Otherwise like a Responder.
+using UpgradeResponder = std::function<void(std::variant<HttpResponse, WebSocketHandler>)>;
+// Like a DeferredHandler. Its connection counts as an unauthorized WebSocket meanwhile.
+using UpgradeHandler = std::function<void(const HttpRequest&, const UpgradeResponder&)>;
+
 enum class Execution : uint8_t {
   kThreadPool,  // The handler may block, and runs concurrently with others.
   kEventLoop,   // The handler must not block, and never waits for another.
@@ -70,6 +77,7 @@ class Server {
   void add_route(Route route, RequestHandler handler, Execution execution = Execution::kThreadPool);
   void add_deferred_route(Route route, DeferredHandler handler);
   void add_websocket_route(Route route, WebSocketHandler handler);
+  void add_deferred_websocket_route(Route route, UpgradeHandler handler);
 
   // Starts the threads, once. They inherit the caller's signal mask.
   void start();

@@ -15,6 +15,8 @@ struct Url {
   // Percent-encoded, without a final '/'.
   std::string path;
   std::string fragment;
+  // The name that the certificate must have, if that is not `host`.
+  std::string server_name;
 
   // Throws std::invalid_argument unless `text` is an http:// or https:// URL with a host, and
   // without user information or a query.

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "http/message.h"
@@ -31,6 +32,8 @@ class WebSocket {
   virtual void close() = 0;
   // Sets the UTF-8 text of the close frame, of which the first 123 bytes are sent.
   virtual void set_close_reason(const std::string& /*reason*/) {}
+  // The text of the peer's close frame. Absent unless the connection has ended with one.
+  virtual std::optional<std::string> get_peer_close_reason() const { return std::nullopt; }
   // The peer has presented a credential, so a server never closes this connection to admit another.
   virtual void mark_authorized() {}
 };

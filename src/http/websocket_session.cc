@@ -74,6 +74,16 @@ class SendQueue final : public WebSocket {
     return close_reason_;
   }
 
+  std::optional<std::string> get_peer_close_reason() const override {
+    const std::lock_guard lock(mutex_);
+    return peer_close_reason_;
+  }
+
+  void set_peer_close_reason(std::string reason) {
+    const std::lock_guard lock(mutex_);
+    peer_close_reason_ = std::move(reason);
+  }
+
   void mark_authorized() override { *is_authorized_ = true; }
 
   void leave_open_state(State state) {
@@ -112,6 +122,7 @@ class SendQueue final : public WebSocket {
   std::atomic<std::chrono::microseconds> initial_round_trip_time_{};
   std::deque<Message> messages_;
   std::string close_reason_;
+  std::optional<std::string> peer_close_reason_;
   size_t size_ = 0;
   State state_ = State::kOpen;
 };
@@ -188,6 +199,9 @@ class Session : public std::enable_shared_from_this<Session> {
 
   void handle_read(ErrorCode error, size_t) {
     if (error) {
+      // After its own close frame, Beast reports the peer's as an abort.
+      if (const auto& frame = websocket_.reason(); error == websocket::error::closed || frame)
+        queue_->set_peer_close_reason({frame.reason.data(), frame.reason.size()});
       // A queue that is not open never uses the executor again.
       queue_->close();
       stream_->close();

@@ -252,8 +252,12 @@ bool Association::handle_chunk(TimePoint now, const Chunk& chunk) {
         send_packet(response, checkpoint_->peer_tag);
       }
       return false;
+    case ChunkType::kData:
+    case ChunkType::kForwardTsn:
+    case ChunkType::kHeartbeatAck:
+      return false;
     default:
-      return is_for_stack && chunk.type != ChunkType::kData && chunk.type != ChunkType::kForwardTsn;
+      return is_for_stack;
   }
 }
 
@@ -325,6 +329,15 @@ bool Association::send_message(TimePoint now, const Message& message) {
     sent_count_ += is_sent && message.is_reliable;
   });
   return is_sent;
+}
+
+bool Association::send_heartbeat() {
+  constexpr uint32_t kInformationHeader = 1 << 16 | 8;
+  if (!is_established() || !checkpoint_) return false;
+  Bytes packet(kHeaderBytes);
+  append_chunk(packet, ChunkType::kHeartbeat, {kInformationHeader, 0});
+  send_packet(packet, checkpoint_->peer_tag);
+  return true;
 }
 
 std::optional<Message> Association::receive_message() {

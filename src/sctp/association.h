@@ -41,6 +41,8 @@ class Association {
   void handle_packet(TimePoint now, ByteView packet);
   // Returns false unless the association is established and its send buffer has room.
   bool send_message(TimePoint now, const Message& message);
+  // Makes the peer send a packet. Returns false unless the association is established.
+  bool send_heartbeat();
   // The next handle_timeout acknowledges the message, unless it is held.
   std::optional<Message> receive_message();
   // See Receiver.

@@ -16,6 +16,8 @@ enum class ChunkType : uint8_t {
   kInit = 1,
   kInitAck = 2,
   kSack = 3,
+  kHeartbeat = 4,
+  kHeartbeatAck = 5,
   kCookieEcho = 10,
   kCookieAck = 11,
   kReconfig = 130,

@@ -65,6 +65,9 @@ class Downlink {
   }
   Duration get_round_trip_time() const { return round_trip_time_.value_or(0ns); }
   const LossCount& get_loss() const { return loss_.get_count(); }
+  // The transport-wide number of the next packet. Only a downlink that has sent none may set it.
+  uint16_t get_next_sequence() const { return next_sequence_; }
+  void set_next_sequence(uint16_t sequence) { next_sequence_ = sequence; }
   uint64_t get_sent_count() const { return sent_count_; }
   DropCounts& get_drop_counts() { return drop_counts_; }
   // Of the last 1,000 or so packets.

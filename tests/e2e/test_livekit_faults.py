@@ -1,6 +1,8 @@
 """The promises to LiveKit's SDKs while nodes fail, checked from the clients' records."""
 
 import contextlib
+import itertools
+import json
 import signal
 import time
 
@@ -8,6 +10,7 @@ import pytest
 
 from harness.local_cluster import wait_until
 from livekit_clients import LiveKitMeeting, ScriptError
+from test_browser_monitoring import list_blamed_links, list_verdicts
 
 GATEWAYS = ("site-0-gateway-0", "site-1-gateway-0")
 SEND_COUNTER_SCRIPT = """
@@ -16,6 +19,27 @@ SEND_COUNTER_SCRIPT = """
         new TextEncoder().encode(String(count++)), { reliable: true, topic: values[0] });
     const timer = setInterval(() => send().catch(() => {}), 20);
     globalThis.stopCounter = () => (clearInterval(timer), count);"""
+# Records the RTP timestamp of each audio frame, before the jitter buffer can sort or drop it.
+RECORD_FRAMES_SCRIPT = """
+    const source = `const transformers = [];  // Chromium garbage-collects an idle transformer.
+    onrtctransform = ({ transformer }) => {
+        transformers.push(transformer);
+        const transform = (frame, output) => {
+            postMessage([frame.getMetadata().synchronizationSource, frame.timestamp]);
+            output.enqueue(frame);
+        };
+        transformer.readable.pipeThrough(new TransformStream({ transform }))
+            .pipeTo(transformer.writable);
+    };`;
+    const worker = new Worker(URL.createObjectURL(new Blob([source], { type: "text/javascript" })));
+    window.timestamps = {};
+    worker.onmessage = ({ data: [ssrc, timestamp] }) => (timestamps[ssrc] ??= []).push(timestamp);
+    const { addTransceiver } = RTCPeerConnection.prototype;
+    RTCPeerConnection.prototype.addTransceiver = function (kind, options) {
+        const transceiver = addTransceiver.call(this, kind, options);
+        if (kind === "audio") transceiver.receiver.transform = new RTCRtpScriptTransform(worker);
+        return transceiver;
+    };"""
 
 
 @pytest.fixture
@@ -31,6 +55,7 @@ def call(request, make_cluster, tmp_path, livekit_packages):
             "ned": meeting.start_node_client(package),
             "wes": meeting.start_node_client(),
         }
+        meeting.clients["ann"].run_script(RECORD_FRAMES_SCRIPT)
         for identity, client in meeting.clients.items():
             token = meeting.create_livekit_token(identity)
             client.connect_room(meeting.get_url("site-2") if identity == "wes" else url, token)
@@ -82,16 +107,20 @@ def check_gateway_fault(call, gateway, signal_number, gap_limit, has_directory=T
     call.cluster.processes[gateway].send_signal(signal.SIGCONT)
     assert max(measure_gaps(call, start_time).values()) <= gap_limit
 
-    counts = {name: call.clients[name].run_script("return stopCounter()") for name in senders}
     for client in call.clients.values():
         assert client.list_events("participantDisconnected") == []
         assert client.list_events("trackUnpublished") == []
+    check_counters(call, senders, topic, start_time)
+
+
+def check_counters(call, senders, topic, start_time):
+    counts = {name: call.clients[name].run_script("return stopCounter()") for name in senders}
     for sender, receiver in (flow for flow in list_flows(call) if flow[0] in senders):
         client = call.clients[receiver]
         wait_until(lambda: str(counts[sender] - 1) in client.list_texts(sender, topic))
         assert client.list_texts(sender, topic) == list(map(str, range(counts[sender])))
         times = client.list_media_times(sender, "data", start_time - 1)
-        gap = max(later - earlier for earlier, later in zip(times, times[1:]))
+        gap = max(later - earlier for earlier, later in itertools.pairwise(times))
         print(f"{topic}: data from {sender} to {receiver} has paused for {gap:.2f} s")
 
 
@@ -116,16 +145,51 @@ def test_older_native_sdk_continues_at_another_gateway(call):
     check_gateway_fault(call, GATEWAYS[0], signal.SIGKILL, gap_limit=2, senders=["ned"])
 
 
-def test_relay_failures_cost_under_a_second_and_joins_are_refused_without_the_directory(call):
-    signal_directory(call, signal.SIGSTOP)
+def test_promises_hold_while_relays_and_directory_nodes_fail(call):
+    """test_livekit_network.py has P6, and the test of a kick has P3."""
+    ann, joe = call.clients["ann"], call.start_node_client()
+    for client in call.clients.values():
+        client.run_script(SEND_COUNTER_SCRIPT, "counter")
+    directory = sorted(call.cluster.read_nodes("directory"))
+    call.cluster.stop_node(directory[0], signal.SIGKILL)
+    joe.connect_room(call.get_url("site-1"), call.create_livekit_token("joe"))
+    join_time = time.time()
+    for sender in call.clients:  # P2
+        assert wait_until(lambda: joe.list_media_times(sender, "video"))[0] <= join_time + 2
+
+    call.cluster.stop_node(directory[1], signal.SIGKILL)
     start_time = time.time()
-    call.cluster.processes["site-0-relay-0"].send_signal(signal.SIGKILL)
-    call.cluster.processes["site-1-relay-1"].send_signal(signal.SIGSTOP)
+    for site, signal_number in (("site-0", signal.SIGKILL), ("site-2", signal.SIGSTOP)):
+        relays = (f"{site}-relay-0", f"{site}-relay-1")
+        relay = max(relays, key=lambda name: count_deliveries(call, name))
+        call.cluster.processes[relay].send_signal(signal_number)
     script = "await new livekit.Room().connect(...values, { maxRetries: 0 })"
-    with pytest.raises(ScriptError, match="directory_unavailable|outcome_unknown"):
-        call.clients["ann"].run_script(script, call.get_url(), call.create_livekit_token("eve"))
-    assert max(measure_gaps(call, start_time).values()) <= 1
+    with pytest.raises(ScriptError, match="directory_unavailable|outcome_unknown"):  # P8
+        ann.run_script(script, call.get_url(), call.create_livekit_token("eve"))
+    assert max(measure_gaps(call, start_time).values()) <= 1  # P5
     assert all(client.list_events("reconnected") == [] for client in call.clients.values())
+
+    check_counters(call, list(call.clients), "counter", start_time)
+    streams = ann.run_script("return Object.values(timestamps)")
+    steps = [(end - start) % 2**32 for each in streams for start, end in itertools.pairwise(each)]
+    assert len(steps) > 100 and all(0 < step < 2**31 for step in steps)  # P4
+    # Only one of the two nodes that return has the join.
+    call.cluster.stop_node(directory[2], signal.SIGKILL)
+    for name in directory[:2]:
+        call.cluster.start_node(name)
+    wait_until(lambda: list_members(call) == ["ann", "joe", "ned", "wes"])  # P1
+    assert list_blamed_links(list_verdicts(call.cluster)) == set()  # P7
+
+
+def count_deliveries(call, relay):
+    return call.cluster.fetch_json(relay, "/v1/status")["counters"]["delivered_record_count"]
+
+
+def list_members(call):
+    """Returns nothing without a directory majority."""
+    result = call.cluster.run_command("call", "show", call.name, "--json", exit_code=None)
+    members = json.loads(result.stdout)["members"] if result.returncode == 0 else []
+    return sorted(member["identity"] for member in members)
 
 
 def test_our_browser_client_loses_no_data_message_when_its_gateway_is_killed(meeting):
@@ -180,5 +244,4 @@ def test_kick_ends_media_and_revokes_only_the_old_token(call):
     assert ann.list_media_times("wes", "audio", join_time)[0] - join_time <= 2
     ann.run_script("await room.disconnect()")
     wait_until(lambda: len(wes.list_events("participantDisconnected")) == 2, timeout=2)
-    members = call.cluster.run_json("call", "show", call.name)["members"]
-    assert sorted(member["identity"] for member in members) == ["ned", "wes"]
+    assert list_members(call) == ["ned", "wes"]

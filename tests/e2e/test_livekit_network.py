@@ -3,6 +3,8 @@
 import base64
 import contextlib
 import gzip
+import subprocess
+import time
 import urllib.error
 import urllib.request
 
@@ -51,8 +53,22 @@ def test_lossy_link_is_named_and_its_client_follows_a_change_of_address(
         wait_until(lambda: list_blamed_links(list_verdicts(home.cluster)) == expected_links, 15)
         link.uplink.loss_ratio = link.downlink.loss_ratio = 0
 
-        link.change_address()
+        # Only the WebSocket still works, as when a TURN server restarts.
+        signaling_address = home.cluster.read_nodes("gateway")[GATEWAY]["http_address"]
+        with link.namespace.enter():
+            sockets = subprocess.check_output(["ss", "-Hantu"], text=True).splitlines()
+        link.blocked_ports = {
+            int(local.rpartition(":")[2])
+            for protocol, *_, local, peer in map(str.split, sockets)
+            if protocol == "udp" or peer != signaling_address
+        }
+        start_time = time.time()
         wait_until(lambda: ann.list_events("reconnected"))
+        ann.wait_for_media("bob")
+        assert ann.measure_longest_gap("bob", "video", start_time) < 8
+
+        link.change_address()
+        wait_until(lambda: len(ann.list_events("reconnected")) == 2)
         ann.wait_for_media("bob")
         bob.wait_for_media("ann")
         assert bob.list_events("participantDisconnected") == []

@@ -13,6 +13,7 @@ from .network_namespace import NetworkNamespace
 TUNSETIFF = 0x400454CA
 IFF_TUN_WITHOUT_PACKET_INFORMATION = 0x1001
 MTU = 1500
+IPV4_HEADER_SIZE = 20
 IPV4_PROTOCOL_OFFSET = 9
 
 
@@ -38,6 +39,8 @@ class HomeLink:
         self._index = index
         self.uplink = Direction(2 * index, delay_seconds=0.015)
         self.downlink = Direction(2 * index + 1, delay_seconds=0.015)
+        # The TCP and UDP packets from and to these are dropped.
+        self.blocked_ports: set[int] = set()
         self._loop = asyncio.new_event_loop()
         home, server = self._descriptors = (
             open_tun_device(self.namespace, "home"),
@@ -69,7 +72,8 @@ class HomeLink:
     def _forward_packet(self, source: int, destination: int, direction: Direction) -> None:
         packet = os.read(source, MTU)
         arrival_time = direction.schedule_packet(self._loop.time(), len(packet))
-        if arrival_time is None:
+        ports = struct.unpack_from("!HH", packet, IPV4_HEADER_SIZE)
+        if arrival_time is None or self.blocked_ports.intersection(ports):
             return
         if packet[IPV4_PROTOCOL_OFFSET] == socket.IPPROTO_UDP:
             arrival_time += direction.extra_udp_delay_seconds

@@ -58,6 +58,7 @@ std::vector<uint64_t> DataSender::handle_acknowledgement(
     received_end_ = std::max({received_end_, acknowledgement.received_end(), window_start_});
     next_number_ = attempt_count_ > 0 ? received_end_ : std::max(next_number_, received_end_);
     activity_time_ = now;
+    retransmission_timeout_ = initial_timeout_;
     attempt_count_ = 0;
   }
   return confirmed_ids;
@@ -109,20 +110,24 @@ std::optional<proto::DataFrame> DataSender::poll_reliable_frame(TimePoint now,
   if (reliable_messages_.empty()) return std::nullopt;
   proto::DataFrame frame;
   proto::ReliableFragment& fragment = *frame.mutable_reliable();
+  uint32_t attempt_count = 0;
+  initial_timeout_ = advance_backoff(round_trip_time, attempt_count);
   uint64_t number = next_number_;
-  if (number < get_window_end()) {
-    ++next_number_;
-    uint32_t attempt_count = 0;
-    retransmission_timeout_ = advance_backoff(round_trip_time, attempt_count);
-  } else if (now >= activity_time_ + retransmission_timeout_) {
+  const bool has_new_fragment = number < get_window_end();
+  const bool is_in_transit = number > received_end_;
+  if ((is_in_transit || !has_new_fragment) && now >= activity_time_ + retransmission_timeout_) {
     // A silent receiver gets one fragment per timeout. Its answer has the rest sent again.
     number = received_end_;
     fragment.set_is_repeated(true);
+    activity_time_ = now;
     retransmission_timeout_ = advance_backoff(round_trip_time, attempt_count_);
-  } else {
+  } else if (!has_new_fragment) {
     return std::nullopt;
+  } else if (++next_number_; !is_in_transit) {
+    // Later fragments do not postpone the timeout of this one.
+    activity_time_ = now;
+    retransmission_timeout_ = initial_timeout_;
   }
-  activity_time_ = now;
   fragment.set_window_start(window_start_);
   fragment.set_receiver_epoch(receiver_epoch_);
   if (number == get_window_end()) return frame;

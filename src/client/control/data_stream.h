@@ -76,9 +76,10 @@ class DataSender {
   uint64_t receiver_epoch_ = 0;
   // When the receiver last confirmed a message, or else when the first one was pushed.
   TimePoint confirmation_time_;
-  // Of the last reliable fragment or useful acknowledgement.
+  // When the current timeout has started.
   TimePoint activity_time_;
   Duration retransmission_timeout_{};
+  Duration initial_timeout_{};
   // The timeouts since the last useful acknowledgement.
   uint32_t attempt_count_ = 0;
   bool is_lossy_turn_ = false;

@@ -1,6 +1,7 @@
 #include "gateway/livekit/call_view.h"
 
-#include <google/protobuf/util/message_differencer.h>
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 
 #include "auth/profile.h"
 #include "livekit/descriptions.h"
@@ -14,6 +15,18 @@ constexpr uint32_t kDefaultWidth = 1280;
 constexpr uint32_t kDefaultHeight = 720;
 // Clients sort the speakers by their levels, of which only the order is known.
 constexpr float kLoudestLevel = 0.5;
+
+// With sorted maps.
+std::string serialize_canonically(const lk::ParticipantInfo& info) {
+  std::string bytes;
+  {
+    google::protobuf::io::StringOutputStream stream(&bytes);
+    google::protobuf::io::CodedOutputStream output(&stream);
+    output.SetSerializationDeterministic(true);
+    info.SerializeToCodedStream(&output);
+  }
+  return bytes;
+}
 
 lk::TrackInfo describe_track(const SourceDescription& source) {
   lk::TrackInfo track;
@@ -53,11 +66,14 @@ lk::ParticipantUpdate LiveKitCallView::take_changes(const membership::Roster& ro
     current[member_id].MergeFrom(own_details);
   }
   tracks_.clear();
+  std::set<uint32_t> withheld_ids;
   for (const ParticipantDescription& participant : participants_) {
     const membership::Member* member = roster.find_member(MemberId{participant.member_id});
     if (member == nullptr) continue;
     add_tracks(participant,
                current[participant.member_id] = livekit::describe_participant(*member));
+    if (awaits_tracks_ && participant.has_outdated_tracks)
+      withheld_ids.insert(participant.member_id);
   }
   // A client knows a participant by its identity, so a departure precedes its successor.
   lk::ParticipantUpdate update;
@@ -70,8 +86,11 @@ lk::ParticipantUpdate LiveKitCallView::take_changes(const membership::Roster& ro
   }
   for (auto& [id, info] : current) {
     info.set_is_publisher(!info.tracks().empty());
-    if (!google::protobuf::util::MessageDifferencer::Equals(info, reported_participants_[id]))
+    if (withheld_ids.contains(id)) {
+      info = reported_participants_[id];
+    } else if (serialize_canonically(info) != serialize_canonically(reported_participants_[id])) {
       *update.add_participants() = info;
+    }
   }
   reported_participants_ = std::move(current);
   return update;
@@ -83,7 +102,7 @@ void LiveKitCallView::add_tracks(const ParticipantDescription& participant,
   if (!participant.details && !is_resumed_) return;
   lk::ParticipantInfo details;
   if (!details.ParseFromString(participant.details.value_or(""))) details.Clear();
-  details.DiscardUnknownFields();
+  for (lk::TrackInfo& track : *details.mutable_tracks()) track.DiscardUnknownFields();
   info.set_client_protocol(details.client_protocol());
   for (const SourceDescription& source : participant.tracks) {
     const std::string sid = livekit::format_track_sid(participant.member_id, source.label);

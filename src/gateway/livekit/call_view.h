@@ -11,7 +11,10 @@ class LiveKitCallView {
  public:
   void set_participants(const ParticipantsEvent& event);
   // The client knows the call from an earlier gateway, and keeps tracks that lack their details.
-  void mark_resumed() { is_resumed_ = true; }
+  void mark_resumed() { is_resumed_ = awaits_tracks_ = true; }
+  // Until this call, a member is not reported while its tracks are only those of the record, which
+  // can be older than what the client knows. Returns whether that was so.
+  bool stop_awaiting_tracks() { return std::exchange(awaits_tracks_, false); }
 
   // Returns the participants that have changed or left, which can include the client's own.
   lk::ParticipantUpdate take_changes(const membership::Roster& roster, uint32_t member_id,
@@ -26,6 +29,7 @@ class LiveKitCallView {
 
   std::vector<ParticipantDescription> participants_;
   bool is_resumed_ = false;
+  bool awaits_tracks_ = false;
   // By member id. A member that the client may know from an earlier gateway has only its names.
   std::map<uint32_t, lk::ParticipantInfo> reported_participants_;
   std::map<std::string, LiveKitSubscriptions::Track> tracks_;

@@ -39,6 +39,10 @@ class LiveKitDataBridge {
   // Shows the chat of Listcast's browser client in LiveKit's components.
   void deliver_text(TimePoint now, WallTime wall_time, const IncomingMessage& message);
   void handle_result(TimePoint now, const DataResult& result);
+  // See sctp::Association.
+  bool send_heartbeat(ConnectionRole role) {
+    return get_transport(role).channels.get_association().send_heartbeat();
+  }
   // See LiveKitDataInput.
   void prepare_migration() { input_.prepare_migration(); }
   void stop_acknowledgements() { input_.stop_acknowledgements(); }

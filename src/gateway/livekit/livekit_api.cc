@@ -2,10 +2,15 @@
 
 #include <fmt/format.h>
 
+#include <nlohmann/json.hpp>
+
 #include "admin/admin_server.h"
 #include "auth/token.h"
+#include "backend/twirp_forwarding.h"
+#include "crypto/keys.h"
 #include "gateway/livekit/livekit_signaling.h"
 #include "gateway/resumption_record.h"
+#include "http/client.h"
 #include "io/clock.h"
 
 namespace listcast::gateway {
@@ -15,6 +20,11 @@ namespace {
 constexpr Duration kClockTolerance = 2min;
 // The first with a ReconnectResponse, of early 2023.
 constexpr int kMinProtocolVersion = 8;
+// A request with it is served where it arrives.
+constexpr const char* kForwardedParameter = "listcast_forwarded";
+// An SDK validates its request right after a refusal.
+constexpr Duration kRefusalLifetime = 5s;
+constexpr size_t kMaxRefusalCount = 256;
 
 struct ConnectRequest {
   livekit::AccessToken token;
@@ -58,17 +68,24 @@ ConnectRequest read_connect_request(const GatewayConfig& config, const http::Htt
   return result;
 }
 
-// A page cannot read why its WebSocket was refused, so it repeats the request here.
-http::HttpResponse validate_request(const GatewayConfig& config, const http::HttpRequest& request) {
-  http::HttpResponse response{
-      .body = "success", .content_type = "text/plain; charset=utf-8", .allows_any_origin = true};
-  try {
-    read_connect_request(config, request);
-  } catch (const http::HttpError& error) {
-    response.status = error.get_status();
-    response.body = error.what();
-  }
-  return response;
+Key hash_token(const std::string& jwt) {
+  return crypto::derive_key({}, "listcast refused token", as_bytes(jwt));
+}
+
+http::HttpResponse make_text_response(int status, std::string text) {
+  return {.status = status,
+          .body = std::move(text),
+          .content_type = "text/plain; charset=utf-8",
+          .allows_any_origin = true};
+}
+
+std::string format_forwarded_target(const http::HttpRequest& request) {
+  http::ClientRequest forwarded{.path = "/rtc" + request.path_parameters.at(0),
+                                .query = request.query};
+  if (const std::string_view token = admin::get_bearer_token(request); !token.empty())
+    forwarded.query["access_token"] = token;
+  forwarded.query[kForwardedParameter] = "1";
+  return forwarded.format_target();
 }
 
 // A ReconnectResponse replaces the client's servers, and precedes the resumption.
@@ -82,34 +99,84 @@ std::optional<TurnAccess> renew_turn_access(const GatewayConfig& config,
 
 }  // namespace
 
-void add_livekit_routes(http::Server& server, SignalingDispatcher& dispatcher,
-                        const ConfigSource& get_config, const std::atomic<bool>& is_draining) {
-  // A load balancer can repeat the request elsewhere only before the upgrade.
-  const auto check_access = [get_config, &is_draining](const http::HttpRequest& request) {
-    if (is_draining) throw http::HttpError(503, "the gateway is about to stop");
-    read_connect_request(*get_config(), request);
+void LiveKitApi::add_routes(http::Server& server) {
+  server.add_route({.pattern = "/rtc(/v1|)/validate"},
+                   std::bind_front(&LiveKitApi::validate_request, this));
+  server.add_deferred_websocket_route({.pattern = "/rtc(/v1|)",
+                                       .check_access =
+                                           [this](const http::HttpRequest& request) {
+                                             // A load balancer can repeat the request elsewhere
+                                             // only before the upgrade.
+                                             if (is_draining_)
+                                               throw http::HttpError(
+                                                   503, "the gateway is about to stop");
+                                             read_connect_request(*get_config_(), request);
+                                           }},
+                                      std::bind_front(&LiveKitApi::handle_upgrade, this));
+}
+
+void LiveKitApi::handle_upgrade(const http::HttpRequest& request,
+                                const http::UpgradeResponder& respond) {
+  const std::shared_ptr<const GatewayConfig> config = get_config_();
+  const auto connect = std::make_shared<ConnectRequest>(read_connect_request(*config, request));
+  const auto websocket = std::make_shared<PendingWebSocket>(
+      respond, std::bind_front(&LiveKitApi::map_refusal, this, hash_token(connect->token.jwt)),
+      LiveKitSignaling::kMaxMessageBytes);
+  const auto create_signaling = [connect, websocket, turn = renew_turn_access(*config, *connect)] {
+    return std::make_unique<LiveKitSignaling>(websocket, std::move(connect->token),
+                                              std::move(connect->join),
+                                              connect->has_two_connections, turn);
   };
-  server.add_route(
-      {.pattern = "/rtc(/v1|)/validate"},
-      [get_config](const http::HttpRequest& request) {
-        return validate_request(*get_config(), request);
-      },
-      http::Execution::kEventLoop);
-  server.add_websocket_route(
-      {.pattern = "/rtc(/v1|)", .check_access = check_access},
-      [get_config, &dispatcher](const http::HttpRequest& request, const auto& websocket) {
-        const auto connect =
-            std::make_shared<ConnectRequest>(read_connect_request(*get_config(), request));
-        const std::optional<TurnAccess> turn = renew_turn_access(*get_config(), *connect);
-        http::WebSocketCallbacks callbacks =
-            dispatcher.accept_websocket(connect->call_name, [connect, websocket, turn] {
-              return std::make_unique<LiveKitSignaling>(websocket, std::move(connect->token),
-                                                        std::move(connect->join),
-                                                        connect->has_two_connections, turn);
-            });
-        callbacks.max_message_size = LiveKitSignaling::kMaxMessageBytes;
-        return callbacks;
-      });
+  const auto serve_locally = [=, this] {
+    websocket->set_receiver(
+        [&] { return dispatcher_.accept_websocket(connect->call_name, create_signaling); });
+  };
+  const bool is_forwarded = request.query.contains(kForwardedParameter);
+  // The other gateway's timeout is shorter than a join can take.
+  if (is_forwarded) websocket->request_upgrade();
+  // A call that is here already may have found its own gateway full or failed.
+  if (is_forwarded || dispatcher_.has_call(connect->call_name)) return serve_locally();
+  forwarder_.route_request({config, connect->call_name, format_forwarded_target(request), websocket,
+                            LiveKitSignaling::kMaxMessageBytes, serve_locally});
+}
+
+std::optional<http::HttpResponse> LiveKitApi::map_refusal(const Key& token_hash,
+                                                          const std::string& reason) {
+  if (!reason.starts_with("invalid_token") && !reason.starts_with("token_expired"))
+    return std::nullopt;
+  const std::lock_guard lock(mutex_);
+  if (refusals_.size() == kMaxRefusalCount) refusals_.pop_front();
+  refusals_.push_back({token_hash, io::read_clock() + kRefusalLifetime, reason});
+  return make_text_response(401, reason);
+}
+
+// A page cannot read why its WebSocket was refused, so it repeats the request here.
+http::HttpResponse LiveKitApi::validate_request(const http::HttpRequest& request) {
+  try {
+    const std::shared_ptr<const GatewayConfig> config = get_config_();
+    const livekit::AccessToken token = read_connect_request(*config, request).token;
+    if (token.record.empty()) check_token(*config, token.jwt);
+    return make_text_response(200, "success");
+  } catch (const http::HttpError& error) {
+    return make_text_response(error.get_status(), error.what());
+  }
+}
+
+void LiveKitApi::check_token(const GatewayConfig& config, const std::string& jwt) {
+  {
+    // Only a join finds that a kick has revoked a token.
+    const Key token_hash = hash_token(jwt);
+    const std::lock_guard lock(mutex_);
+    for (const Refusal& refusal : refusals_) {
+      if (refusal.token_hash == token_hash && io::read_clock() < refusal.expiry)
+        throw http::HttpError(401, refusal.reason);
+    }
+  }
+  const http::HttpResponse response = backend::forward_twirp_request(
+      config.topology->get_config(), config.node.site, config.keys.gateway.front(),
+      {backend::kCheckTokenMethod, jwt});
+  if (response.status == 401)
+    throw http::HttpError(401, nlohmann::json::parse(response.body).at("msg").get<std::string>());
 }
 
 }  // namespace listcast::gateway

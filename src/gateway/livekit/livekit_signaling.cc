@@ -23,10 +23,14 @@ constexpr Duration kAnswerApplicationDelay = 50ms;
 // Swift's SDK sends nothing until an offer has repaired its peer connection. By this time, the end
 // of an abandoned WebSocket has been read.
 constexpr Duration kMaxSyncStateDelay = 300ms;
+// An idle client is silent for up to 6 s, so it gets SCTP heartbeats.
+constexpr Duration kMinProbedSilence = 1500ms;
+constexpr Duration kPathCheckInterval = 250ms;
+constexpr Duration kPathTimeout = 4s;
+// Of the other members, after a resumption.
+constexpr Duration kTrackConfirmationTimeout = 3s;
 // The first with LeaveRequest.action.
 constexpr int kLeaveActionProtocolVersion = 13;
-// Lets a load balancer see a drain first. Some SDKs rebuild everything after one refused attempt.
-constexpr Duration kMigrationDelay = 1s;
 // Three layers with their retransmissions, of each track.
 constexpr int kMaxStreamNameCount = 2 * kMaxTracksPerMember;
 
@@ -109,6 +113,7 @@ bool LiveKitSignaling::continue_transports() {
         {saved.sealed_keys(),
          saved.highest_ssrc(),
          saved.record_sequence(),
+         static_cast<uint16_t>(saved.transport_sequence()),
          {saved.rollover_counts().begin(), saved.rollover_counts().end()}});
   });
 }
@@ -130,23 +135,39 @@ void LiveKitSignaling::handle_tick(TimePoint now) {
     if (now >= resumption_time_) resume_membership();
   }
   if (state_ != State::kJoined || find_roster() == nullptr) return;
-  if (now >= migration_time_) {
-    data_->stop_acknowledgements();
-    refresh_token();
-    // An older client resumes only when its WebSocket closes.
-    if (has_two_connections_ &&
-        join_request_.client_info().protocol() < kLeaveActionProtocolVersion)
-      return close_session();
-    // Media continues until the client has closed this WebSocket.
-    migration_time_ = kNever;
-    send_leave_request(lk::LeaveRequest::RESUME, lk::MIGRATION);
-  }
+  if (now >= migration_time_ || has_failed_path()) request_resumption();
+  if (now >= start_time_ + kTrackConfirmationTimeout && view_.stop_awaiting_tracks())
+    report_changes();
   if (now >= answer_confirmation_time_) {
     answer_confirmation_time_ = kNever;
     add_request(AnswerAppliedRequest{});
   }
   if (data_->has_failed()) return end_session(lk::LeaveRequest::RECONNECT, lk::STATE_MISMATCH);
   if (has_answered_) record_stream_names();
+  if (get_owner().get_media_connection(ConnectionRole::kMain).is_handover_outdated())
+    refresh_token();
+}
+
+// An SDK notices that only when ICE fails, which can take 30 s.
+bool LiveKitSignaling::has_failed_path() {
+  if (now_ < path_check_time_) return false;
+  path_check_time_ = now_ + kPathCheckInterval;
+  return std::ranges::any_of(list_roles(), [&](ConnectionRole role) {
+    const Duration silence =
+        now_ - get_owner().get_media_connection(role).get_ice_session().get_receive_time();
+    return silence >= kMinProbedSilence && data_->send_heartbeat(role) && silence >= kPathTimeout;
+  });
+}
+
+void LiveKitSignaling::request_resumption() {
+  migration_time_ = path_check_time_ = kNever;
+  data_->stop_acknowledgements();
+  refresh_token();
+  // An older client resumes only when its WebSocket closes.
+  if (has_two_connections_ && join_request_.client_info().protocol() < kLeaveActionProtocolVersion)
+    return close_session();
+  // Media continues until the client has closed this WebSocket.
+  send_leave_request(lk::LeaveRequest::RESUME, lk::MIGRATION);
 }
 
 void LiveKitSignaling::handle_timeout(TimePoint now) {
@@ -215,6 +236,7 @@ void LiveKitSignaling::handle_content(const ParticipantsEvent& event) {
 
 void LiveKitSignaling::start_session(const membership::Roster& roster) {
   state_ = State::kJoined;
+  start_time_ = now_;
   if (!join_request_.reconnect()) {
     lk::JoinResponse response;
     *response.mutable_room() = livekit::describe_room(roster);
@@ -406,6 +428,7 @@ void LiveKitSignaling::refresh_token() {
     saved.set_sealed_keys(handover->sealed_keys);
     saved.set_highest_ssrc(handover->highest_ssrc);
     saved.set_record_sequence(handover->record_sequence);
+    saved.set_transport_sequence(handover->transport_sequence);
     *saved.mutable_rollover_counts() = {handover->rollover_counts.begin(),
                                         handover->rollover_counts.end()};
   }
@@ -548,8 +571,8 @@ void LiveKitSignaling::handle_content(const RequestResultEvent& event) {
 }
 
 void LiveKitSignaling::handle_content(const ConnectedEvent& event) {
-  // With the keys.
-  if (!join_request_.reconnect()) refresh_token();
+  // With the keys, and the numbers that the connection uses from now on.
+  refresh_token();
   data_->start_association(now_, event.role);
 }
 

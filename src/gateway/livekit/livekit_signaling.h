@@ -16,6 +16,8 @@ class LiveKitSignaling final : public SignalingSession {
  public:
   // A SyncState has an offer and an answer, with about 4 kB for each remote video.
   static constexpr size_t kMaxMessageBytes = 2 * http::kMaxWebSocketMessageBytes;
+  // Lets a load balancer see a drain first. Some SDKs rebuild everything after one refused attempt.
+  static constexpr Duration kMigrationDelay = 1s;
 
   // `turn` is for a client that reconnects.
   LiveKitSignaling(std::shared_ptr<http::WebSocket> websocket, livekit::AccessToken token,
@@ -69,6 +71,9 @@ class LiveKitSignaling final : public SignalingSession {
   const membership::Roster* find_roster() const;
   std::vector<ConnectionRole> list_roles() const;
   bool continue_transports();
+  // Also probes a silent path.
+  bool has_failed_path();
+  void request_resumption();
   // Adds sections to the client's next offer, or to the gateway's.
   void request_sections(lk::MediaSectionsRequirement requirement);
   void create_offer();
@@ -105,6 +110,8 @@ class LiveKitSignaling final : public SignalingSession {
   State state_ = State::kJoining;
   // The time of the call in progress.
   TimePoint now_;
+  // Of the state kJoined.
+  TimePoint start_time_;
   std::string gateway_name_;
   std::optional<TurnAccess> turn_;
   uint32_t member_id_ = 0;
@@ -126,6 +133,7 @@ class LiveKitSignaling final : public SignalingSession {
   TimePoint answer_confirmation_time_ = kNever;
   // When a drain asks the client to move.
   TimePoint migration_time_ = kNever;
+  TimePoint path_check_time_;
   // From create_offer until the client's answer is applied. It is empty until the offer is sent.
   std::optional<OfferRequest> pending_offer_;
   uint32_t local_offer_id_ = 0;

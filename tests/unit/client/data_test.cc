@@ -80,6 +80,16 @@ TEST_P(DataTest, ReliableMessagesSurviveLossAndARelayFailureWithoutDirectory) {
   expect_confirmations(participants_[0], 150);
 }
 
+TEST_P(DataTest, SteadyMessagesDoNotPostponeARetransmission) {
+  start_members(2);
+  for (size_t index = 0; index < 50; ++index) {
+    participants_[1].downlink.loss_ratio = index < 10 ? 1 : 0;
+    send_text(participants_[0], "text");
+    run_for(20ms);
+  }
+  EXPECT_GT(participants_[1].data_messages.size(), 40);
+}
+
 TEST_P(DataTest, MessageFollowsAJoinAtOnce) {
   start_members(1);
   Participant& sender = add_participant(1);

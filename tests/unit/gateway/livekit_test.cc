@@ -49,6 +49,7 @@ struct ClientTransport {
       counters, webrtc::DtlsRole::kClient};
   // Of the authentic RTP packets.
   std::set<uint32_t> ssrcs;
+  std::vector<uint16_t> transport_sequences;
 };
 
 struct Client {
@@ -136,8 +137,12 @@ class LiveKitTest : public GatewayFixture {
                                       const SocketAddress& /*source*/, MutableBytes datagram) {
       webrtc::SrtpTransport::InboundBuffer buffer;
       const ByteView packet = client.transport.handle_datagram(datagram, fingerprint, buffer);
-      if (!packet.empty() && !rtp::is_rtcp(packet))
-        client.ssrcs.insert(rtp::parse_packet(packet).value().ssrc);
+      if (packet.empty() || rtp::is_rtcp(packet)) return;
+      const auto record_sequence = [&](uint8_t id, ByteView value) {
+        if (id == 3) client.transport_sequences.push_back(value[0] << 8 | value[1]);
+      };
+      rtp::for_each_extension_element(rtp::parse_packet(packet).value().extension, record_sequence);
+      client.ssrcs.insert(rtp::parse_packet(packet).value().ssrc);
     };
     // A route belongs to one session.
     ++client.port.address.port;
@@ -217,7 +222,6 @@ TEST_P(LiveKitTest, ResumesElsewhereWithItsSectionsAndKeysAndWithNewSsrcs) {
     *request.mutable_sync_state()->mutable_answer() = answer;
     second.send_request(request);
     const lk::SessionDescription next_answer = negotiate_sections(second, 2);
-    token = second.take_token();
     for (const char* mid : {"1", "2"})
       EXPECT_EQ(next_answer.mid_to_track_id().at(mid), answer.mid_to_track_id().at(mid));
     EXPECT_EQ(webrtc::parse_offer(next_answer.sdp()).fingerprint,
@@ -226,7 +230,33 @@ TEST_P(LiveKitTest, ResumesElsewhereWithItsSectionsAndKeysAndWithNewSsrcs) {
     connect_transport(transport, next_answer.sdp(), gateway_index);
     ASSERT_THAT(transport.ssrcs, SizeIs(4));
     EXPECT_GT(*transport.ssrcs.begin(), *previous_ssrcs.rbegin());
+    token = second.take_token();
   }
+  const std::vector<uint16_t>& sequences = transport.transport_sequences;
+  EXPECT_TRUE(std::ranges::is_sorted(sequences));
+  EXPECT_GT(sequences.back(), 1 << 15);
+}
+
+TEST_P(LiveKitTest, RecordThatPrecedesATrackDoesNotUnpublishIt) {
+  add_browser(1);
+  const Client first = connect_client({create_token("ann")});
+  const std::string first_record =
+      livekit::parse_access_token(
+          first.take_responses(lk::SignalResponse::kRefreshToken).at(0).refresh_token())
+          .record;
+  connect_transport(add_transport(), negotiate_sections(first, 1).sdp());
+  livekit::AccessToken token = first.take_token();
+  token.record = first_record;
+  const Client second = connect_client(token, true);
+  second.send_offer(1);
+  run_for(1s);
+  std::vector<int> track_counts;
+  for (const lk::SignalResponse& response : second.take_responses(lk::SignalResponse::kUpdate)) {
+    for (const lk::ParticipantInfo& info : response.update().participants()) {
+      if (info.identity() != "ann") track_counts.push_back(info.tracks_size());
+    }
+  }
+  EXPECT_THAT(track_counts, ::testing::AllOf(Not(IsEmpty()), ::testing::Each(2)));
 }
 
 TEST_P(LiveKitTest, ResumptionWithoutUsableKeysLeadsToANewConnection) {
