@@ -19,7 +19,9 @@ Packet StreamRewriter::rewrite_packet(TimePoint now, Packet packet) {
     const bool is_excessive = std::abs(step) >= kMaxSequenceStep;
     if (is_restart || closes_sequence_gap_ || has_wrapped || is_excessive) {
       // A player would take an excessive step for a restart, so one missing number shows the loss.
-      const bool has_loss = is_excessive && !is_restart && !closes_sequence_gap_;
+      // A restart that only the timestamp suggests may be a long loss behind a long queue.
+      const bool has_loss = !closes_sequence_gap_ && packet.ssrc == input_ssrc_ &&
+                            (is_excessive || (is_restart && step > 1));
       sequence_offset_ = sequence_ + 1 + has_loss - packet.sequence;
     } else {
       is_newest = step > 0;

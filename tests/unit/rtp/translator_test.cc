@@ -236,6 +236,18 @@ TEST(StreamRewriterTest, LossOfThousandsOfPacketsStaysVisible) {
   }
 }
 
+TEST(StreamRewriterTest, LossStaysVisibleWhenTheDelayChangesBySeconds) {
+  // Ten seconds of audio are lost, while a queue of 8 s drains or builds.
+  for (const Duration elapsed : {2s, 18s}) {
+    StreamRewriter rewriter(48'000);
+    const TimePoint now{100s};
+    rewriter.rewrite_packet(now, {.sequence = 7, .timestamp = 0, .ssrc = 1});
+    const Packet packet =
+        rewriter.rewrite_packet(now + elapsed, {.sequence = 507, .timestamp = 480'000, .ssrc = 1});
+    EXPECT_GT(packet.sequence, 8);
+  }
+}
+
 TEST(Translator, ContinuesAfterARestartWithTheSameNumbers) {
   for (const Duration silence : {0ms, 1000ms}) {
     Chain chain("opus");
