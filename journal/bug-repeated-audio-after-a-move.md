@@ -40,6 +40,10 @@ looks the same whether or not the previous gateway has delivered it.
 The acknowledgement alone is not enough: it can take a fast path and overtake an old packet. The answer must also come from the epoch of the packet: in 1 of 300 seeds, the sender's previous host answered first. A sender that does not answer is delivered after 1.6 s, which
 is longer than its uplink and the downlink together keep a packet. A one-way partition therefore costs 1.6 s of audio at a move, and not all of it.
 
+**That timeout is gone.** A collapsed run on 74 machines delivered 37 packets of one flow out of order. With relay queues of up to 5 s, 3 of 1,990 seeds of `BrowserOrderTest` do the same,
+and those three pass without the timeout. A longer one would only make the fault rarer. The price: a member that moves does not hear a sender that receives nothing from it on any path, until that ends.
+`SenderThatDoesNotHearOfTheMoveIsDeliveredAgain` required the opposite, and now requires delivery within 1 s of that end.
+
 Video was exempt at first, since it starts at a keyframe. That was wrong once whole calls moved together: in 1 of 300 simulator seeds, a sender that had just moved
 sent a keyframe, which the receiver got at its old gateway and, 100 ms later, at its new one. Video now follows the same rule, and the sender requests a keyframe when it learns of the move.
 

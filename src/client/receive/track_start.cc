@@ -26,10 +26,9 @@ bool TrackStart::admit_record(TimePoint now, const Peer& sender, const wire::Med
                               bool can_start) {
   if (header.sequence < min_sequence_) return false;
   if (has_started_) return true;
-  wait_end_time_ = std::min(wait_end_time_, now + kMaxWait);
-  const bool awaits_sender =
-      now < wait_end_time_ && !has_answered_move(sender, header.sequence >> kEpochShift);
-  const bool may_be_repeated = awaits_sender || precedes_move(sender, header);
+  // No timeout could replace the answer, because a packet can be delayed for any time.
+  const bool may_be_repeated =
+      !has_answered_move(sender, header.sequence >> kEpochShift) || precedes_move(sender, header);
   const bool may_be_replay = header.is_resent && now < introduction_time_ + kMaxRepairDuration;
   has_started_ = can_start && !may_be_repeated && !may_be_replay;
   min_sequence_ = header.sequence + (has_started_ ? 0 : 1);

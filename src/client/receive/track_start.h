@@ -11,10 +11,6 @@ namespace listcast::client {
 // a stalled previous host of its sender. See journal/bug-repeated-audio-after-a-move.md.
 class TrackStart {
  public:
-  // For a sender that does not hear this member. No packet is queued longer on its uplink and on
-  // the downlink together.
-  static constexpr Duration kMaxWait = 2 * kMaxRepairDuration;
-
   // `introduction_time` is when this host learned of the sender.
   explicit TrackStart(TimePoint introduction_time) : introduction_time_(introduction_time) {}
 
@@ -24,7 +20,6 @@ class TrackStart {
 
  private:
   TimePoint introduction_time_;
-  TimePoint wait_end_time_ = kNever;
   uint64_t min_sequence_ = 0;
   bool has_started_ = false;
 };

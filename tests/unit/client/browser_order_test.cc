@@ -1,5 +1,4 @@
 // A browser outlives the cores that serve it, so the order of its packets spans all of them.
-#include "client/receive/track_start.h"
 #include "tests/unit/client/call_fixture.h"
 
 namespace listcast::client {
@@ -122,6 +121,22 @@ TEST_P(BrowserOrderTest, RepeatedMovesBetweenStalledGatewaysRepeatNoPacket) {
   EXPECT_EQ(violation_count_, 0);
 }
 
+// With these seeds, old packets arrive for seconds before their sender answers the move.
+using BrowserOrderQueueTest = BrowserOrderTest;
+INSTANTIATE_TEST_SUITE_P(Seeds, BrowserOrderQueueTest, ::testing::Values(1129, 1328, 1552));
+
+TEST_P(BrowserOrderQueueTest, RepeatedMovesBehindQueuesOfSecondsRepeatNoPacket) {
+  site_delay_ = random_.draw_duration(1ms, 60ms);
+  start_browsers();
+  for (int step = 0; step < 100; ++step) {
+    relays_[random_.draw_below(relays_.size())].backlog =
+        random_.draw_below(2) == 0 ? 0s : random_.draw_duration(0s, 5s);
+    run_random_step();
+  }
+  EXPECT_GT(delivery_count_, 500);
+  EXPECT_EQ(violation_count_, 0);
+}
+
 TEST_P(BrowserOrderTest, SlowRelayRepeatsNoPacketAfterAMove) {
   move_behind_slow_relay(/*sender_stall=*/80ms);
   EXPECT_GT(browsers_[1].capture_times[browsers_[0].host->member_id], now() - 100ms);
@@ -133,14 +148,16 @@ TEST_P(BrowserOrderTest, SlowRelayOfAStalledSenderRepeatsNoPacketAfterAMove) {
   EXPECT_EQ(violation_count_, 0);
 }
 
-TEST_P(BrowserOrderTest, SenderThatDoesNotHearOfTheMoveIsDeliveredAgain) {
+TEST_P(BrowserOrderTest, SenderIsDeliveredOnceItHearsOfTheMove) {
   start_browsers();
   Participant& sender = *browsers_[0].host;
   // Admits the relay's feedback, and no state of the receiver.
   sender.downlink.mtu = 100;
   browsers_[1].host->port.is_stopped = true;
   resume_browser(browsers_[1], browsers_[1].host->site);
-  run_call(TrackStart::kMaxWait + 400ms);
+  run_call(2s);
+  sender.downlink.mtu = 1500;
+  run_call(1s);
   EXPECT_GT(browsers_[1].capture_times[sender.member_id], now() - 200ms);
   EXPECT_EQ(violation_count_, 0);
 }
