@@ -14,6 +14,7 @@ constexpr size_t kMaxUnheardTickCount = 5;
 constexpr size_t kDoubtTickCount = 2;
 constexpr Duration kStallTimeout = 175ms;
 constexpr Duration kMinAnswerAge = 175ms;
+constexpr Duration kQuietDelay = 10s;
 constexpr int kMinAnswerCount = 2;
 constexpr Duration kMinSlowMoveInterval = 10s;
 constexpr Duration kHealthRequestInterval = 500ms;
@@ -48,6 +49,13 @@ size_t Liveness::count_unheard_ticks() const {
 bool Liveness::is_unheard(TimePoint now) const {
   return uplink_doubt_time != kNever && now - message_time >= kStallTimeout &&
          count_unheard_ticks() == kMaxUnheardTickCount;
+}
+
+bool Liveness::update_quietness(TimePoint now) {
+  if (!is_established) return false;
+  if (now - media_time >= kStallTimeout || uplink_doubt_time != kNever)
+    quiet_time_ = now + kQuietDelay;
+  return now >= quiet_time_;
 }
 
 bool Liveness::has_media(TimePoint now) const {

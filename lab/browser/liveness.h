@@ -19,6 +19,8 @@ class Liveness {
   void add_health_report(TimePoint now, const std::string& new_health);
   // The gateway has received no datagram for `silence`.
   void add_heartbeat(TimePoint now, Duration silence);
+  // Returns whether the gateway may leave out heartbeats without news. Called once per tick.
+  bool update_quietness(TimePoint now);
   // Whether media flows in both directions, as far as a user could notice.
   bool has_media(TimePoint now) const;
   bool is_suspect(TimePoint now) const;
@@ -32,6 +34,8 @@ class Liveness {
   // Whether the DTLS handshake has completed.
   bool is_established = false;
   bool is_uplink_silent = false;
+  // What the latest heartbeat of the session has asked for.
+  bool is_quiet = false;
   // Since when the heartbeats say that the gateway misses the datagrams of several ticks.
   TimePoint uplink_doubt_time = kNever;
   // What the gateway has last said of itself, and since when.
@@ -45,6 +49,7 @@ class Liveness {
   std::deque<TimePoint> send_times_;
   // When the gateway last received a datagram, by its latest heartbeat.
   TimePoint heard_time_;
+  TimePoint quiet_time_;
 };
 
 enum class FailoverAction : uint8_t { kNone, kReplaceStandby, kUseStandby };

@@ -273,13 +273,20 @@ void Session::handle_tick() {
   apply_policy();
   open_connections();
   check_health();
-  if (tick_time_ < heartbeat_time_) return;
-  heartbeat_time_ = tick_time_ + kHeartbeatInterval;
+  const bool is_due = tick_time_ >= heartbeat_time_;
+  send_heartbeat(is_due);
+  if (is_due) heartbeat_time_ = tick_time_ + kHeartbeatInterval;
+}
+
+void Session::send_heartbeat(bool is_due) {
+  if (!active_ || !active_->is_joined) return;
+  Liveness& liveness = active_->liveness;
+  const bool is_quiet = liveness.update_quietness(tick_time_);
   // Heartbeats must not pile up behind a stall.
-  if (active_ && active_->is_joined &&
-      tick_time_ - active_->liveness.message_time < kHeartbeatInterval) {
-    active_->send_message({{"type", "heartbeat"}});
-  }
+  const bool is_heard = tick_time_ - liveness.message_time < kHeartbeatInterval;
+  if (!(is_due && is_heard) && (is_quiet || !liveness.is_quiet)) return;
+  liveness.is_quiet = is_quiet;
+  active_->send_message({{"type", "heartbeat"}, {"quiet", is_quiet}});
 }
 
 void Session::check_timeouts() {

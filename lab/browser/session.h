@@ -88,6 +88,7 @@ class Session {
   void handle_isolation();
 
   void handle_tick();
+  void send_heartbeat(bool is_due);
   void check_timeouts();
   void apply_policy();
   // Starts or continues a move to the standby that the active gateway takes part in.

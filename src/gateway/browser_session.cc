@@ -191,9 +191,8 @@ GatewaysEvent BrowserSession::describe_gateways() const {
   return {resources_.config->node.name, list_gateways(*resources_.config, call_name_)};
 }
 
-void BrowserSession::send_heartbeat() {
-  send_event(HeartbeatEvent{now_ - media_.get_ice_session().get_receive_time(),
-                            resources_.health.get_health(now_)});
+HeartbeatEvent BrowserSession::create_heartbeat() const {
+  return {now_ - media_.get_ice_session().get_receive_time(), resources_.health.get_health(now_)};
 }
 
 void BrowserSession::handle_state(const std::string& state) {
@@ -305,7 +304,9 @@ void BrowserSession::handle_tick() {
   if (now_ >= heartbeat_time_) {
     heartbeat_time_ = get_next_tick(now_, MediaConnection::kHeartbeatInterval);
     if (client_ && !is_backlogged()) {
-      send_heartbeat();
+      if (const HeartbeatEvent heartbeat = create_heartbeat();
+          state_ != State::kActive || heartbeat_schedule_.admit_heartbeat(heartbeat))
+        send_event(heartbeat);
       if (const auto demand = uplink_.get_local_tracks().update_demand(now_, client_->core))
         send_event(*demand);
     }

@@ -2,6 +2,7 @@
 
 #include "gateway/cluster_probe.h"
 #include "gateway/gateway_telemetry.h"
+#include "gateway/heartbeat_schedule.h"
 #include "gateway/local_call.h"
 #include "gateway/media_connection.h"
 #include "gateway/signaling_session.h"
@@ -130,7 +131,7 @@ class BrowserSession final : MediaConnection::Handler,
   void set_state(State state);
   GatewaysEvent describe_gateways() const;
   std::optional<TurnAccess> issue_turn_access() const;
-  void send_heartbeat();
+  HeartbeatEvent create_heartbeat() const;
   void send_record(const std::string& state);
   void close_session();
 
@@ -165,6 +166,7 @@ class BrowserSession final : MediaConnection::Handler,
   TimePoint message_time_;
   TimePoint heartbeat_time_;
   TimePoint working_set_time_;
+  HeartbeatSchedule heartbeat_schedule_{MediaConnection::kHeartbeatInterval};
   TokenBucket message_budget_;
   UplinkLimiter uplink_limiter_;
   // Of the messages before the proof of a membership.

@@ -268,8 +268,9 @@ void BrowserSession::handle_request(const StateRequest& request) {
   client_->member.apply_state(now_, request);
 }
 
-void BrowserSession::handle_request(const HeartbeatRequest& /*request*/) {
-  if (state_ == State::kStandby) send_heartbeat();
+void BrowserSession::handle_request(const HeartbeatRequest& request) {
+  heartbeat_schedule_.set_quiet(request.is_quiet);
+  if (state_ == State::kStandby) send_event(create_heartbeat());
 }
 
 void BrowserSession::handle_request(const DataRequest& request) {

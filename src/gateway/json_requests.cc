@@ -215,7 +215,7 @@ Request read_request(json message, const std::string& type) {
   if (type == "state") return read_state(message);
   if (type == "data") return read_data(message);
   if (type == "update_profile") return read_profile(message);
-  if (type == "heartbeat") return HeartbeatRequest{};
+  if (type == "heartbeat") return HeartbeatRequest{read_flag(message, "quiet", false)};
   if (type == "leave")
     return message.contains("record") ? LeaveRequest{read_resumption(message)} : LeaveRequest{};
   throw SignalingError("invalid_message", fmt::format("unknown type {:?}", type));

@@ -80,7 +80,7 @@ struct ResumptionEvent {
 // A browser leaves a gateway that is kSlow or has kNoRelay for one that is kGood.
 enum class Health : uint8_t { kGood, kDoubtful, kSlow, kNoRelay };
 
-// Every 100 ms, and to a standby for each HeartbeatRequest.
+// As HeartbeatSchedule selects, and to a standby for each HeartbeatRequest.
 struct HeartbeatEvent {
   // Since the browser's last datagram.
   Duration silence{};

@@ -134,7 +134,10 @@ struct ProfileRequest {
   ProfileUpdate update;
 };
 
-struct HeartbeatRequest {};
+struct HeartbeatRequest {
+  // See HeartbeatSchedule.
+  bool is_quiet = false;
+};
 
 struct LeaveRequest {
   // Names the membership on a connection that is not active.

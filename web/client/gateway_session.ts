@@ -237,13 +237,23 @@ export class GatewaySession {
     this.applyPolicy();
     this.openConnections();
     this.reportHealth();
-    if (this.ticker.nowMs < this.heartbeatTimeMs) return;
+    const isDue = this.ticker.nowMs >= this.heartbeatTimeMs;
+    this.sendHeartbeat(isDue);
+    if (!isDue) return;
     this.heartbeatTimeMs = this.ticker.nowMs + HEARTBEAT_INTERVAL_MS;
     this.intervalTimes = [...this.intervalTimes, Date.now()].slice(-MAX_READ_INTERVAL_COUNT);
+  }
+
+  private sendHeartbeat(isDue: boolean): void {
+    if (!this.active?.isJoined) return;
+    const { liveness } = this.active;
+    const { nowMs } = this.ticker;
+    const isQuiet = liveness.updateQuietness(nowMs);
     // Heartbeats must not pile up behind a stall.
-    const isHeard =
-      this.ticker.nowMs - (this.active?.liveness.messageTimeMs ?? 0) < HEARTBEAT_INTERVAL_MS;
-    if (this.active?.isJoined && isHeard) this.active.sendMessage({ type: "heartbeat" });
+    const isHeard = nowMs - liveness.messageTimeMs < HEARTBEAT_INTERVAL_MS;
+    if (!(isDue && isHeard) && (isQuiet || !liveness.isQuiet)) return;
+    liveness.isQuiet = isQuiet;
+    this.active.sendMessage({ type: "heartbeat", quiet: isQuiet });
   }
 
   private checkTimeouts(): void {

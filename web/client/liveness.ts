@@ -14,6 +14,8 @@ const MAX_UNHEARD_TICK_COUNT = 5;
 const DOUBT_TICK_COUNT = 2;
 // Two ticks without a heartbeat.
 const STALL_TIMEOUT_MS = 175;
+// After a doubt, heartbeats stay frequent for this long. A lossy link thus keeps them.
+const QUIET_DELAY_MS = 10_000;
 // One datagram can be left over from before a stall of the home link.
 const MIN_ANSWER_COUNT = 2;
 
@@ -23,6 +25,8 @@ export class Liveness {
   isEstablished = false;
   /** Whether the gateway reports that the browser's datagrams do not reach it. */
   isUplinkSilent = false;
+  /** What the latest heartbeat of the session has asked for. */
+  isQuiet = false;
   /** Since when the heartbeats say that the gateway misses the datagrams of several ticks. */
   uplinkDoubtTimeMs?: number;
   mediaTimeMs: number;
@@ -34,6 +38,7 @@ export class Liveness {
   private readonly sendTimesMs: number[] = [];
   // When the gateway last received a datagram, by its latest heartbeat.
   private heardTimeMs = 0;
+  private quietTimeMs = 0;
 
   constructor(readonly startTimeMs: number) {
     this.mediaTimeMs = this.messageTimeMs = startTimeMs;
@@ -69,6 +74,17 @@ export class Liveness {
       nowMs - this.messageTimeMs >= STALL_TIMEOUT_MS &&
       this.countUnheardTicks() === MAX_UNHEARD_TICK_COUNT
     );
+  }
+
+  /**
+   * Whether the gateway may leave out heartbeats without news. Call it once per tick. Returns false
+   * early enough for frequent ones to arrive before SILENCE_TIMEOUT_MS.
+   */
+  updateQuietness(nowMs: number): boolean {
+    if (!this.isEstablished) return false;
+    if (nowMs - this.mediaTimeMs >= STALL_TIMEOUT_MS || this.uplinkDoubtTimeMs !== undefined)
+      this.quietTimeMs = nowMs + QUIET_DELAY_MS;
+    return nowMs >= this.quietTimeMs;
   }
 
   /** Whether media flows in both directions, as far as a user could notice. */

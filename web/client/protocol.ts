@@ -186,7 +186,8 @@ export type BrowserMessage =
     }
   | ({ type: "state"; version: number; messages: OutgoingMessage[] } & DesiredState)
   | { type: "data"; messages: OutgoingData[]; confirmations: { member_id: number; id: number }[] }
-  | { type: "answer_applied" | "heartbeat" | "join_confirmation" | "hand_over" };
+  | { type: "heartbeat"; quiet?: boolean }
+  | { type: "answer_applied" | "join_confirmation" | "hand_over" };
 
 export const EMPTY_PROFILE: Profile = Object.freeze({
   attributes: Object.freeze({}),
