@@ -16,4 +16,7 @@ report a cut uplink, and carry the gateway's health.
 | Gateway CPU per idle browser, `listcast-bench idle`, three concurrent pairs on a busy machine, ms/s | 1.17, 1.25, 1.24 | 1.10, 1.14, 1.16 |
 | Worst gap of 139 simulated seeds with gateway faults: median, maximum | 559, 918 ms | 545, 868 ms |
 
+**A first version reported a flow's end only after 100 ms of silence.** In a cut of both UDP and TCP, the heartbeats then stalled up to 100 ms later, and the page sometimes took it for a cut of UDP alone and opened
+a new standby: 3 of 13 runs in Chromium on a busy machine, against 0 of 15 before. With a report from 33 ms on it was 1 of 18.
+
 The profile had suggested 20% of the CPU time, and the gain is 7%. The rest is flat: receiving takes 18% of a media thread, and no function of ours over 3%. Each tick finds its state cold.

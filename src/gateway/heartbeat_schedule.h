@@ -21,8 +21,12 @@ class HeartbeatSchedule {
       // A flow of datagrams has ended. Only the browser knows whether it is still sending.
       report_tick_count_ = 2 * kQuietTickCount;
     }
-    const bool has_news =
-        std::exchange(health_, heartbeat.health) != heartbeat.health || report_tick_count_ > 0;
+    // In a cut of the uplink, TCP stalls a fixed time after the first report. The page relies on
+    // that.
+    const bool may_be_ending =
+        heard_tick_count_ >= kMinFlowTickCount && heartbeat.silence > tick_interval_ / 3;
+    const bool has_news = std::exchange(health_, heartbeat.health) != heartbeat.health ||
+                          report_tick_count_ > 0 || may_be_ending;
     if (report_tick_count_ > 0) --report_tick_count_;
     if (is_quiet_ && !has_news && ++skipped_tick_count_ < kQuietTickCount) return false;
     skipped_tick_count_ = 0;

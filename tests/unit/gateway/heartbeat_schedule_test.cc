@@ -38,6 +38,12 @@ TEST_F(HeartbeatScheduleTest, EndOfAFlowIsReportedForASecondButAMutedBrowsersPau
   EXPECT_EQ(count_heartbeats(10, 0), 2);
 }
 
+TEST_F(HeartbeatScheduleTest, TwoMissingAudioPacketsAreReported) {
+  schedule_.set_quiet(true);
+  EXPECT_EQ(count_heartbeats(3, 1), 0);
+  EXPECT_TRUE(schedule_.admit_heartbeat({45ms, Health::kGood}));
+}
+
 TEST_F(HeartbeatScheduleTest, ChangeOfHealthIsReportedAtOnce) {
   schedule_.set_quiet(true);
   EXPECT_EQ(count_heartbeats(1, 1), 0);
