@@ -168,6 +168,21 @@ TEST_P(SharedTransportTest, LossOnTheSharedLinkIsRepairedAndNamed) {
                                                      telemetry::HopType::kDownlink));
 }
 
+TEST_P(SharedTransportTest, VideoIsCompleteTwoSecondsAfterHeavyLoss) {
+  const std::vector<Participant*> members = add_gateway(0, 1 + GetParam() % 3);
+  add_participant(1);
+  add_participant(0);
+  for (Participant& participant : participants_) participant.follows_target = true;
+  start_call();
+  members[0]->uplink.loss_ratio = members[0]->downlink.loss_ratio = 0.2;
+  run_for((1 + GetParam() % 5) * 1s);
+  members[0]->uplink.loss_ratio = members[0]->downlink.loss_ratio = 0;
+  run_for(2s);
+  measure_for(2s);
+  EXPECT_EQ(summarize_worst(kVideo).delivery_ratio, 1);
+  EXPECT_GT(measure_rate(members[0]->uplink, 2s), 1.4e6 * members.size());
+}
+
 // The parameter's parity selects a queue or a policer.
 TEST_P(SharedTransportTest, ThrottledUplinkKeepsAudioAndMostOfTheVideoThatFits) {
   const std::vector<Participant*> members = add_gateway(0, 3);
