@@ -16,7 +16,7 @@
 
 | Cause | Change |
 |---|---|
-| 1 | The scheduler counts what each receiver's layer is offered. After three intervals of 100 ms in which the backlog has not shrunk, it keeps the lowest ranks that sum to 90% of what it has served. A shrinking backlog sheds nothing, however long it is, up to 900 ms. |
+| 1 | The scheduler counts what each receiver's layer is offered. After three intervals of 100 ms in which the backlog has not shrunk, it keeps the lowest ranks that sum to 90% of the share that it has served in the best of them. A shrinking backlog sheds nothing, however long it is, up to 900 ms. |
 | 2 | Each receiver has its own queue, and a turn delivers up to 48 of its packets, which leave in a few large batches. |
 | 3 | Ranks follow the order of the joins. While video is shed, calls are held for 16 ms instead of 6. |
 | 4 | The buffer is 16 MiB instead of 4. |
@@ -29,5 +29,6 @@
 ## What failed
 
 - **No scheduler at all.** I expected longer rounds to batch enough. With 180 browsers the socket overflowed for good, 41% were lost, audio too, and p99 was 950 ms.
+- **The mean of the three intervals.** On a busy host they served 12,385, 3,344 and 3,936 packets, and 97 of 162 browsers lost their video for a second. The best interval shows the capacity, and a cut that is too small repeats 300 ms later.
 - Intervals in which the socket's own backlog is read do not count. After a stall they look like an overload, because more arrives and less is served.
 - The readmission repeated its probe of four layers before the first had shown its cost, and delayed audio by 130 ms at six times the capacity. It now waits.

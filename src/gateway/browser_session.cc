@@ -302,7 +302,7 @@ void BrowserSession::handle_tick() {
 
   const TimePoint receive_time = media_.get_ice_session().get_receive_time();
   if (now_ >= heartbeat_time_) {
-    heartbeat_time_ = get_next_tick(now_, MediaConnection::kHeartbeatInterval);
+    heartbeat_time_ = get_next_tick(now_, MediaConnection::kHeartbeatInterval, heartbeat_time_);
     if (client_ && !is_backlogged()) {
       if (const HeartbeatEvent heartbeat = create_heartbeat();
           state_ != State::kActive || heartbeat_schedule_.admit_heartbeat(heartbeat))

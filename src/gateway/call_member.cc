@@ -128,7 +128,7 @@ void CallMember::handle_timeout(TimePoint now) {
     if (can_report()) report_changes();
   }
   if (now < report_time_) return;
-  report_time_ = get_next_tick(now, kReportInterval);
+  report_time_ = get_next_tick(now, kReportInterval, report_time_);
   if (core_.get_state() != MembershipState::kJoined) return;
   update_downlink_limit();
   request_idle_keyframes();

@@ -189,7 +189,7 @@ void MediaConnection::handle_timeout(TimePoint now) {
     handler_.handle_connected(now, {role_});
   }
   if (now >= keepalive_time_) {
-    keepalive_time_ = get_next_tick(now, kHeartbeatInterval);
+    keepalive_time_ = get_next_tick(now, kHeartbeatInterval, keepalive_time_);
     if (!has_sent_datagram_) connection_.send_keepalive();
   }
   if (!connection_.is_connected()) dtls_.handle_timeout(now);

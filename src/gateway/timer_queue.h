@@ -14,6 +14,13 @@ inline TimePoint get_next_tick(TimePoint now, Duration interval) {
   return now + interval - now.time_since_epoch() % 20ms;
 }
 
+// The same for a task of each session, whose previous tick was due at `tick_time`, unless that is
+// 0. It keeps its phase: otherwise all sessions would share one instant after a stall, for good.
+inline TimePoint get_next_tick(TimePoint now, Duration interval, TimePoint tick_time) {
+  if (tick_time == TimePoint{}) return get_next_tick(now, interval);
+  return now + interval - (now - tick_time) % interval;
+}
+
 // Runs timers in rounds, so that an object handles all input of a round at once. Sans-I/O.
 class TimerQueue {
  public:

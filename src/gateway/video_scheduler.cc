@@ -172,14 +172,17 @@ void VideoScheduler::limit_delivery(TimePoint now, Duration delay) {
   const uint64_t served_count =
       served_count_ - std::exchange(previous_served_count_, served_count_);
   const size_t previous_item_count = std::exchange(previous_item_count_, waiting_item_count_);
+  // It includes gaps, and lacks what was shed.
+  const double offered_count = 1.0 * served_count + waiting_item_count_ - previous_item_count;
   // While a socket's backlog is read, more arrives and less is served than afterwards.
-  const bool is_congested =
-      !std::exchange(was_reading_late_, false) && delay > kMaxMeasurableDelay &&
-      waiting_item_count_ + kMinDrainShare * served_count > previous_item_count;
+  const bool is_congested = !std::exchange(was_reading_late_, false) &&
+                            delay > kMaxMeasurableDelay &&
+                            offered_count > (1 - kMinDrainShare) * served_count;
   if (is_congested) {
-    congestion_.served_count += served_count;
+    congestion_.offered_count += offered_count;
+    congestion_.served_ratio = std::max(congestion_.served_ratio, served_count / offered_count);
     if (++congestion_.interval_count < kMinCongestedIntervalCount) return;
-    double room = kAdmittedShare * congestion_.served_count;
+    double room = kAdmittedShare * congestion_.served_ratio * congestion_.offered_count;
     for (const Layer& layer : list_layers(0, cutoff_)) {
       room -= layer.offered_count;
       if (room >= 0) continue;

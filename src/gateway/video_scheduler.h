@@ -106,7 +106,9 @@ class VideoScheduler {
   // Consecutive intervals between two update_layers in which the backlog has hardly shrunk.
   struct Congestion {
     int interval_count = 0;
-    uint64_t served_count = 0;
+    double offered_count = 0;
+    // Served over offered packets in the best interval. A stall of the host lowers the others.
+    double served_ratio = 0;
   };
 
   // Returns the layers of all receivers with a rank in [begin, end), by ascending rank.

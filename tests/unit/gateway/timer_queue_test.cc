@@ -61,5 +61,12 @@ TEST_F(TimerQueueTest, DestroyedTimerNeverRuns) {
   EXPECT_EQ(queue_.get_next_deadline(), kNever);
 }
 
+TEST(TickTest, SessionsKeepTheirPhasesAfterAStall) {
+  const TimePoint first_tick = get_next_tick(TimePoint(1002ms), 100ms, {});
+  const TimePoint second_tick = get_next_tick(TimePoint(1043ms), 100ms, {});
+  EXPECT_EQ(get_next_tick(TimePoint(1420ms), 100ms, first_tick), TimePoint(1500ms));
+  EXPECT_EQ(get_next_tick(TimePoint(1420ms), 100ms, second_tick), TimePoint(1440ms));
+}
+
 }  // namespace
 }  // namespace listcast::gateway

@@ -178,6 +178,14 @@ TEST_P(VideoSchedulerTest, OverloadShedsInProportionFromItsStart) {
   }
 }
 
+TEST_P(VideoSchedulerTest, SlowIntervalsAtTheStartOfAnOverloadDoNotDeepenTheCut) {
+  run_for(2s, 0.9);
+  // A backlog forms, and then grows slowly.
+  run_for(100ms, 2);
+  run_for(100ms, 1.05);
+  EXPECT_LE(run_for(3s, 1.05).max_limited_count, kBrowserCount / 4);
+}
+
 TEST_P(VideoSchedulerTest, SimultaneousKeyframesNearCapacityLimitNothing) {
   for (Duration phase = 0ms; phase < 100ms; phase += 20ms) {
     run_for(2s + phase, 0.85);
