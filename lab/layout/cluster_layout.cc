@@ -62,18 +62,22 @@ size_t add_servers(const Scenario& scenario, ClusterLayout& layout) {
 void add_directories(const Scenario& scenario, size_t participant_count, ClusterLayout& layout) {
   const Environment& environment = scenario.environment;
   const std::vector<size_t>& sites = scenario.replica_sites;
-  const size_t machine_count = std::max<size_t>(environment.directory_machine_count, 1);
+  const size_t skipped_count =
+      environment.has_monitor_machine && environment.directory_machine_count > 1;
+  const size_t machine_count =
+      std::max<size_t>(environment.directory_machine_count, 1) - skipped_count;
   const size_t node_count =
       std::max(machine_count,
                sites.size() * divide_rounding_up(participant_count, kParticipantsPerDirectoryNode));
   std::vector<size_t> site_node_counts(scenario.sites.size());
   for (size_t i = 0; i < std::max(node_count, sites.size()); ++i) {
     const size_t site = sites[i % sites.size()];
-    layout.nodes.push_back({.name = fmt::format("{}-directory-{}", scenario.sites[site].name,
-                                                site_node_counts[site]++),
-                            .role = NodeRole::kDirectory,
-                            .site = site,
-                            .machine = environment.relay_machine_count + i % machine_count});
+    layout.nodes.push_back(
+        {.name =
+             fmt::format("{}-directory-{}", scenario.sites[site].name, site_node_counts[site]++),
+         .role = NodeRole::kDirectory,
+         .site = site,
+         .machine = environment.relay_machine_count + skipped_count + i % machine_count});
   }
 }
 

@@ -23,6 +23,7 @@ std::string get_machine_role(const ClusterLayout& layout) {
   const size_t index = layout.machines.own_index;
   if (!layout.machines.is_distributed()) return "all";
   if (index >= layout.first_participant_machine) return "participants";
+  if (index == layout.monitor_machine && count_local_nodes(layout) == 0) return "monitor";
   return index >= layout.monitor_machine ? "directory" : "relays and gateways";
 }
 

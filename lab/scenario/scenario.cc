@@ -87,7 +87,8 @@ Environment parse_environment(const JsonField& field) {
   field.check_keys({"machine_count", "cores_per_machine", "relay_machine_count",
                     "relays_per_machine", "directory_machine_count", "participant_machine_count",
                     "wall_clock_offset_max_ms", "required_pps_per_machine", "reduced_profile",
-                    "estimated_initial_load", "threads_per_gateway", "connections_per_gateway"});
+                    "estimated_initial_load", "threads_per_gateway", "connections_per_gateway",
+                    "has_monitor_machine"});
   return {field["machine_count"].get_integer(1),
           field["cores_per_machine"].get_integer(1),
           field.find_integer("relay_machine_count").value_or(0),
@@ -97,7 +98,8 @@ Environment parse_environment(const JsonField& field) {
           field.get_number_or("wall_clock_offset_max_ms", 0),
           field.get_number_or("required_pps_per_machine", 0),
           field.find_integer("threads_per_gateway", 1, kMaxThreadsPerGateway),
-          field.find_integer("connections_per_gateway", 1, kMaxConnectionsPerGateway)};
+          field.find_integer("connections_per_gateway", 1, kMaxConnectionsPerGateway),
+          field.get_flag("has_monitor_machine")};
 }
 
 Site parse_site(const JsonField& field) {

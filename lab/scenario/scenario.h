@@ -42,6 +42,8 @@ struct Environment {
   // Absent: the gateway's defaults.
   std::optional<size_t> threads_per_gateway;
   std::optional<size_t> connections_per_gateway;
+  // The first directory machine then runs only the monitor.
+  bool has_monitor_machine = false;
 };
 
 struct Site {

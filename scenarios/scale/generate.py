@@ -240,11 +240,11 @@ def create_webrtc(arguments: argparse.Namespace) -> JsonObject:
     environment.update(threads_per_gateway=arguments.gateway_threads,
                        connections_per_gateway=min(30 * arguments.calls // gateway_count, 8000))
     if arguments.participant_machines:
-        directory_machine_count = math.ceil(20 * share)
+        directory_machine_count = 1 + math.ceil(20 * share)
         environment.update(
             machine_count=gateway_count + directory_machine_count + arguments.participant_machines,
             cores_per_machine=arguments.cores, relay_machine_count=gateway_count,
-            directory_machine_count=directory_machine_count,
+            directory_machine_count=directory_machine_count, has_monitor_machine=True,
             participant_machine_count=arguments.participant_machines, wall_clock_offset_max_ms=50)
 
     scenario.update(duration_s=90, warmup_s=10)
