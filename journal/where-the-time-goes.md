@@ -16,7 +16,8 @@ under 10,000. Each browser also has two WebSockets, and a process here may have 
 | 2. The tunnels batch less with more peers. Do machines of 4 to 6 cores then still carry 1,300 browsers each? | 74 machines, a fifth of the target | **No: the system collapses in the first join burst, and never recovers.** |
 | 3. Do 200,000 browsers survive the loss and the return of the busiest site during a join burst? | At half that density, about 3,300 cores. At most 2,048 are available. | Not before the collapse and the cost of a muted browser are reduced. |
 | 4. Does a change of the fleet reach 1,000 nodes within 10 s, and what do they cost the monitor? Do a cold start and a restore lose nothing when machines lose power? | 26 machines. A process kill keeps the page cache, and 1,000 nodes on one machine would measure its CPUs. | Yes: 8.4, 5.4 and 5.1 s for 1,006 idle nodes, and 1.5 cores. No saved change was lost. See [scale.md](../docs/scale.md#fleet-changes-and-power-loss). |
-| 5. With the fixes below, does a fifth of the target survive at the density that 1,700 cores allow for all of it? | 85 machines | |
+| 5. With the fixes below, does a fifth of the target survive at the density that 1,700 cores allow for all of it? | 85 machines | It survives the bursts, but not the site's loss. The heartbeats were not yet reduced, and a machine's tunnel and host take a quarter of its cores. |
+| 6. Question 3 again, with fewer heartbeats and 17% more cores per browser. If it collapses: does it hold with half of the members on the SDK? | 401 machines, 1,966 cores | |
 
 ## First table: a fifth of the target
 

@@ -260,8 +260,12 @@ void ScenarioRun::establish_calls() {
   TimePoint progress_time = start_time;
   size_t requested_count = 0;
   for (size_t saved_count = 0; saved_count < participants.size();) {
-    const size_t limit =
+    size_t limit =
         std::min({participants.size(), requested_count + batch_size, saved_count + window_size});
+    // On hundreds of machines, even batches of one add up to more than the rate.
+    if (options_.machines.is_distributed())
+      limit =
+          std::min<size_t>(limit, 1 + join_rate * to_seconds(platform_.read_clock() - start_time));
     while (requested_count < limit) driver_.request_join(participants[requested_count++]);
     wait_until(platform_.read_clock() + kSetupPollInterval);
     if (generator_.get_saved_join_count() > saved_count) progress_time = platform_.read_clock();

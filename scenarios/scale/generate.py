@@ -231,7 +231,7 @@ def create_webrtc(arguments: argparse.Namespace) -> JsonObject:
     scenario["media"]["muted"] = {"audio": {**audio, "pps": 0}, "video": None}
     scenario["calls"] = [
         create_group("background", arguments.calls - arguments.video_calls - arguments.audio_calls,
-                     {"muted": 1}, webrtc_share=1),
+                     {"muted": 1}, webrtc_share=arguments.webrtc_percent / 100),
         create_group("video", arguments.video_calls, {"paced": 0.6, "bursty": 0.4}, webrtc_share=1,
                      excluded_from_churn_phases=True),
         create_group("audio", arguments.audio_calls, {"audio_only": 1}, webrtc_share=1)]
@@ -333,6 +333,7 @@ def main() -> None:
             ("--sites", len(SITES), "the first of the 20"), ("--relays-per-site", 30, ""),
             ("--gateways", 0, "in all, but at least two per site"), ("--gateway-threads", 1, ""),
             ("--video-calls", 1, "with audio and video"), ("--audio-calls", 1, "with audio only"),
+            ("--webrtc-percent", 100, "of the muted participants; the others use the SDK"),
             ("--participant-machines", 0, "0 runs everything on one machine"),
             ("--cores", 8, "of each machine")):
         webrtc_options.add_argument(name, type=int, default=default, help=description)
