@@ -274,6 +274,19 @@ TEST_F(SharedSessionTest, RelayHoldsForAGatewayOnlyWhatNoGatewayHasHeld) {
   EXPECT_EQ(measure_hold(holding_sender, 11), 0ns);
 }
 
+TEST_F(SharedSessionTest, LoadedRelayHoldsLessForAGatewayThanForAClient) {
+  TestClient& sender = add_client(1);
+  TestClient& receiver = add_client(1);
+  TestGateway& gateway = add_gateway({10});
+  for (int index = 0; index < 20; ++index)
+    get_relay(1).core->set_load(network.now, {.thread_utilization = 0.5});
+  send_to_members(sender, {2, 10});
+  const TimePoint send_time = network.now;
+  send_to_members(sender, {2, 10});
+  EXPECT_GT(gateway.deliveries.at(1).time, send_time + 2 * network.delay);
+  EXPECT_EQ(gateway.deliveries.at(1).time + kGatewayRoundTime, receiver.deliveries.at(1).time);
+}
+
 TEST_F(SharedSessionTest, ArrivalTimesAreSentOnlyOnRequest) {
   TestClient& receiver = add_client(1);
   TestGateway& gateway = add_gateway({10});
