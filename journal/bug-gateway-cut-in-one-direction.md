@@ -58,3 +58,12 @@ With 0.7 s and a probe of 1.2 s, seed 201583 took 2.28 s. A probe now has four r
 
 After 40% loss, a downlink's rate was at its minimum of 150 kbit/s, below the 200 kbit/s of the call's audio. Audio is not paced, but it is charged to the pacer, whose debt grew without a bound.
 Every probe was thus requested and none sent; a trace showed 17 packets in each, all audio. A probe now starts with a new pacer.
+
+## What is left
+
+Seeds 400,000 to 409,999 had 7 failures: three of the causes in `bug-rare-verdicts-without-drops.md`, and two of each of these.
+
+| Promise | Cause | What a fix needs |
+|---|---|---|
+| P5, video only, 1.00 to 1.04 s (seed 1014425) | Pages sample every 100 ms, so a call's members leave a silent gateway up to 100 ms apart. The first takes the keyframe, and the last waits 300 ms, because browsers ignore earlier requests. With round trips of 80 to 110 ms that exceeds 1 s. | The sender holds the request while other members of the failed gateway are still silent. It cannot tell them from muted ones yet, so that would delay most failovers by the hold. |
+| P2, 2.3 to 3.0 s (seed 409336) | All members are on a gateway without the directory, and somebody joins through another gateway and leaves before the roster has been passed on. | A gateway that notices the loss of the directory without a pending change. See the table above for its risk. |

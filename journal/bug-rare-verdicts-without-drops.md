@@ -67,3 +67,11 @@ Forgetting all 500 ms of open gaps was rejected by arithmetic: with 10% loss in 
 
 Seed 205109 looked like an unreported gap (P4), and was the lab's fault. A browser got one packet of a stream, changed its gateway, and got the second sequence number of the same SSRC there.
 The format counts a change of the receiver's connection as a report, and the lab had inferred that change from the SSRC.
+
+## The end of a delay on a browser's downlink (gateway seeds 1012093, 406444 and 1012937)
+
+When 280 ms of added delay ended, over 200 packets overtook the delayed ones. `ArrivalLog`, which the lab's browser shares with the gateway, kept only 200, so it never reported their arrival.
+It now keeps 1,000, and splits the feedback. In seed 1012937 the packets overtook the last flight of DTLS, and the browser had no keys for them, as a real one has none.
+A packet that was sent before the connection's first feedback now counts only if it has arrived.
+
+Seed 406341 (P4) had a gap of 242 packets with contiguous RTP numbers, after a gateway's pause. `StreamRewriter` took the jump of the timestamps for a restart; `LossStaysVisibleWhenTheDelayChangesBySeconds` covers the fix.

@@ -312,10 +312,12 @@ void PeerConnection::send_check(TimePoint now, const SocketAddress& destination)
 
 void PeerConnection::send_feedback() {
   feedback_time_ = kNever;
-  if (arrivals_.is_empty()) return;
-  transport_.send_packet(rtp::RtcpWriter(kFeedbackSsrc, kCanonicalName)
-                             .add_transport_feedback(last_received_ssrc_, arrivals_.take_feedback())
-                             .get_datagram());
+  while (!arrivals_.is_empty()) {
+    transport_.send_packet(
+        rtp::RtcpWriter(kFeedbackSsrc, kCanonicalName)
+            .add_transport_feedback(last_received_ssrc_, arrivals_.take_feedback())
+            .get_datagram());
+  }
 }
 
 void PeerConnection::send_requests(TimePoint now) {

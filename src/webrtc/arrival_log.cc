@@ -7,8 +7,9 @@ namespace listcast::webrtc {
 
 void ArrivalLog::add_packet(TimePoint arrival_time, uint16_t transport_sequence) {
   int index = static_cast<int16_t>(transport_sequence - base_sequence_);
-  if (!std::exchange(has_started_, true) ||
-      std::abs(index - static_cast<int>(counted_index_)) >= kMaxPacketCount) {
+  const int distance = index - static_cast<int>(counted_index_);
+  if (!std::exchange(has_started_, true) || distance >= kMaxPacketCount ||
+      distance < -kMaxReorderCount) {
     base_sequence_ = transport_sequence;
     times_.clear();
     index = report_index_ = counted_index_ = 0;
@@ -26,8 +27,9 @@ void ArrivalLog::add_packet(TimePoint arrival_time, uint16_t transport_sequence)
 rtp::TransportFeedback ArrivalLog::take_feedback() {
   rtp::TransportFeedback feedback{static_cast<uint16_t>(base_sequence_ + report_index_),
                                   feedback_count_++};
-  feedback.arrival_times.reserve(times_.size() - report_index_);
-  for (size_t index = report_index_; index < times_.size(); ++index) {
+  const size_t end_index = std::min(times_.size(), report_index_ + kMaxPacketCount);
+  feedback.arrival_times.reserve(end_index - report_index_);
+  for (size_t index = report_index_; index < end_index; ++index) {
     const bool is_missing = times_[index] == kMissing;
     feedback.arrival_times.push_back(is_missing ? std::nullopt : std::optional(times_[index]));
     if (index < counted_index_) continue;
@@ -35,9 +37,12 @@ rtp::TransportFeedback ArrivalLog::take_feedback() {
     if (counted_arrival_time_ >= counting_start_time_)
       loss_.add_result(last_arrival_time_, base_sequence_ + index, is_missing);
   }
+  report_index_ = end_index;
+  counted_index_ = std::max(counted_index_, end_index);
+  if (!is_empty()) return feedback;
   // Only a missing packet can make a feedback start earlier.
   const auto first_kept = std::find(
-      times_.end() - std::min<size_t>(times_.size(), kMaxPacketCount / 2), times_.end(), kMissing);
+      times_.end() - std::min<size_t>(times_.size(), kMaxReorderCount), times_.end(), kMissing);
   base_sequence_ += first_kept - times_.begin();
   times_.erase(times_.begin(), first_kept);
   report_index_ = counted_index_ = times_.size();

@@ -23,11 +23,14 @@ class ArrivalLog {
   }
   bool is_empty() const { return report_index_ == times_.size(); }
   bool is_half_full() const { return times_.size() - counted_index_ >= kMaxPacketCount / 2; }
+  // After a late packet, the log may need several calls to become empty.
   rtp::TransportFeedback take_feedback();
 
   const LossCount& get_loss() const { return loss_.get_count(); }
 
  private:
+  // The reorder allowance at 2,000 packets per second.
+  static constexpr int kMaxReorderCount = 1000;
   static constexpr Duration kMissing = Duration::min();
 
   // Of consecutive packets from `base_sequence_`, including the most recently reported ones.

@@ -56,6 +56,7 @@ std::vector<SharedPacket> Downlink::handle_feedback(TimePoint now,
                                                     const rtp::TransportFeedback& feedback) {
   std::vector<SharedPacket> lost_packets;
   loss_.add_feedback(now, feedback.feedback_count);
+  first_feedback_time_ = std::min(first_feedback_time_, now);
   uint16_t sequence = feedback.base_sequence;
   std::optional<Duration> delay;
   const size_t covered_count = std::min(sent_packets_.size(), feedback.arrival_times.size());
@@ -73,7 +74,9 @@ std::vector<SharedPacket> Downlink::handle_feedback(TimePoint now,
     const bool is_lost = !arrival_time;
     gate_.add_packet(now, {sent.send_time.time_since_epoch(), arrival_time, sent.size});
     delay = now - sent.send_time;
-    loss_.add_result(now, next_sequence_ - age, is_lost, sent.ssrc);
+    // The browser discards what overtakes the last flight of DTLS.
+    if (!is_lost || sent.send_time >= first_feedback_time_)
+      loss_.add_result(now, next_sequence_ - age, is_lost, sent.ssrc);
     if (SharedPacket& packet = sent.packet; packet && packet->is_shared()) {
       packet->status = is_lost ? OutgoingPacket::Status::kLost : OutgoingPacket::Status::kArrived;
       // The stream releases it next.

@@ -133,6 +133,7 @@ class Downlink {
   double probe_bits_per_second_ = 0;
   LossCounter loss_;
   DropCounts drop_counts_;
+  TimePoint first_feedback_time_ = kNever;
   // Until then, a late arrival may be the exact copy of a lost packet.
   TimePoint copy_end_time_;
   ReportEstimator report_estimator_;

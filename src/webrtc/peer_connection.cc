@@ -371,11 +371,12 @@ void PeerConnection::send_requests_and_reports() {
 
 void PeerConnection::send_transport_feedback() {
   feedback_time_ = kNever;
-  if (arrivals_.is_empty()) return;
-  downlink_.send_rtcp(now_,
-                      rtp::RtcpWriter(feedback_ssrc_, kFeedbackName)
-                          .add_transport_feedback(last_received_ssrc_, arrivals_.take_feedback())
-                          .get_datagram());
+  while (!arrivals_.is_empty()) {
+    downlink_.send_rtcp(now_,
+                        rtp::RtcpWriter(feedback_ssrc_, kFeedbackName)
+                            .add_transport_feedback(last_received_ssrc_, arrivals_.take_feedback())
+                            .get_datagram());
+  }
 }
 
 void PeerConnection::send_keepalive() {

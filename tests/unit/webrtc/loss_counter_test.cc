@@ -42,6 +42,27 @@ TEST(LossCounterTest, LateArrivalIsReportedAgainWithItsSuccessors) {
   EXPECT_EQ(log.get_loss().packet_count, 4);
 }
 
+TEST(LossCounterTest, PacketThatManyHaveOvertakenIsReportedAgain) {
+  ArrivalLog log;
+  for (uint16_t sequence = 0; sequence < 900; ++sequence) {
+    if (sequence != 1) log.add_packet(TimePoint(1ms), sequence);
+    if (sequence % 100 == 99) log.take_feedback();
+  }
+  log.add_packet(TimePoint(2ms), 1);
+  log.add_packet(TimePoint(3ms), 900);
+  std::vector<std::optional<Duration>> times;
+  while (!log.is_empty()) {
+    const rtp::TransportFeedback feedback = log.take_feedback();
+    ASSERT_EQ(feedback.base_sequence, 1 + times.size());
+    ASSERT_LE(feedback.arrival_times.size(), ArrivalLog::kMaxPacketCount);
+    std::ranges::copy(feedback.arrival_times, std::back_inserter(times));
+  }
+  ASSERT_EQ(times.size(), 900);
+  EXPECT_EQ(times.front(), 2ms);
+  EXPECT_EQ(times.back(), 3ms);
+  EXPECT_EQ(log.get_loss().packet_count, 901);
+}
+
 TEST(LossCounterTest, RestartedLogCountsOnlyLaterGaps) {
   ArrivalLog log;
   TimePoint now{1s};

@@ -1,0 +1,55 @@
+# What a join costs the gateways
+
+**Goal:** a quarter of 19 ms, or of the baseline's 10 to 13 ms. **Missed:** `listcast-bench joins` went from 10.1 to 9.8 ms (medians). A TLS browser's memory halved.
+
+## Where the time goes
+
+`joins` runs one browser at a time over plain HTTP, so every step wakes a sleeping core with cold caches. `idle` joins 200 browsers 13 ms apart in calls of 3 to 12, follows redirects, and has TLS here.
+Measured with `perf` on a busy machine before the changes, in ms for the active connection and the standby together. The columns include periodic work, which the benchmarks subtract.
+
+| Step | `joins` | `idle`, TLS | Least possible | How that was counted |
+|---|---|---|---|---|
+| DTLS | 2.9 | 1.9 | 0.30 | Two X25519 operations of 36 µs, a signature of 21 µs and a verification of 55 µs, twice (`openssl speed`) |
+| of which decoding the browser's certificate | 1.0 | 0.8 | 0 | |
+| TLS handshakes | none | 1.0 | 0.23 | The same without a verification, for 2.5 connections |
+| TCP, WebSocket and the HTTP thread | 2.9 | 2.9 | 0.3 | Estimated: about 60 system calls of 5 µs |
+| SDP: parsing; the answer | 0.3; 0.2 | 0.9; 0.3 | 0.1 | Estimated from the bytes. Each join makes every member negotiate both connections. |
+| JSON and requests | 0.6 | 1.0 | 0.1 | Estimated from the bytes |
+| ICE checks | 0.6 | 0.4 | 0.05 | Estimated: one send and two HMACs per check |
+| Sessions with the directory and the relays, and the member's reports | 1.6 | 1.8 | 0.4 | Estimated: about ten X25519 operations |
+| The media thread's wakeups | 1.5 | 0.3 | 0 | |
+| Health pings of an otherwise empty gateway | 0.3 | 0 | 0 | |
+
+The limit is thus about 1.5 ms. The same DTLS handshake takes 0.33 to 0.55 ms in a loop, 0.9 in the burst and 1.4 alone, so most of the distance is cache misses and wakeups, and no step dominates.
+
+## Changes
+
+| Change | Own gain |
+|---|---|
+| An OpenSSL library context with only the needed key types, decoders and ciphers | The certificate takes 0.08 instead of 0.24 ms of a warm handshake. Without the filter of ciphers: 0.135. |
+| SDP is split into views, without libosip2 | Not measured alone. The library's share of the burst was 0.3 ms, and the copies around it 0.3. |
+| TLS without Asio's four buffers of 17 KiB | 452 → 320 KiB per browser with its standby |
+| The WebSocket messages of a round share a write | Not measured alone |
+| A finished DTLS handshake is freed at once, and only its last flight stays | 285 → 216 KiB for a silent browser. One that sends media had freed one of its two. Chromium and Firefox accept the repeated flight. |
+
+Three alternated runs on a quiet AMD EPYC, with everything else that changed meanwhile:
+
+| | Before | After |
+|---|---|---|
+| `joins`, ms | 10.14, 9.99, 11.76 | 9.13, 9.77, 10.70 |
+| `idle` with TLS: a join, ms | 12.97, 11.37, 13.30 | 10.53, 10.12, 9.20 |
+| Its memory per browser, KiB | 434 | 225 to 227 |
+| Its CPU per silent browser, ms per second | 1.27, 1.29, 1.46 | 1.23, 1.41, 1.40 ([later lowered](quiet-heartbeats.md)) |
+
+The test host's OpenSSL configuration prefers P-384, which makes the benchmark's own TLS client cost 21 ms per join. These runs had `OPENSSL_CONF=/dev/null`, which gives the X25519 that browsers send.
+
+## What stands in the way
+
+| Option | Assessment |
+|---|---|
+| A standby that connects only when needed | Saves about half. But a failover then takes four more round trips, where seeds already reach 1.0 s, and a failed gateway's handshakes all arrive at once. |
+| No standby: the record carries the SRTP keys, and the page restarts ICE | Saves half of the join, of the idle time and of the memory. The page would lose the second connection by which it tells a gateway's failure from its own link's. Not built. |
+| Our own DTLS handshake | Would save about 2 ms, and put a hand-written TLS stack on a public port. |
+| jemalloc for OpenSSL | Within the noise of a warm loop |
+
+Even the first gives about 5 ms. At 10 ms, 400 joins per second take 4 cores and a burst of 2,000 takes 20, against 240 cores for 200,000 silent browsers (extrapolated), so the idle cost matters more.
