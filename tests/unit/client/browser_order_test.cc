@@ -1,4 +1,5 @@
 // A browser outlives the cores that serve it, so the order of its packets spans all of them.
+#include "tests/support/known_issue.h"
 #include "tests/unit/client/call_fixture.h"
 
 namespace listcast::client {
@@ -148,7 +149,7 @@ TEST_P(BrowserOrderTest, SlowRelayOfAStalledSenderRepeatsNoPacketAfterAMove) {
   EXPECT_EQ(violation_count_, 0);
 }
 
-TEST_P(BrowserOrderTest, SenderIsDeliveredOnceItHearsOfTheMove) {
+TEST_P(BrowserOrderTest, SenderThatDoesNotHearOfTheMoveIsDeliveredAgain) {
   start_browsers();
   Participant& sender = *browsers_[0].host;
   // Admits the relay's feedback, and no state of the receiver.
@@ -156,6 +157,8 @@ TEST_P(BrowserOrderTest, SenderIsDeliveredOnceItHearsOfTheMove) {
   browsers_[1].host->port.is_stopped = true;
   resume_browser(browsers_[1], browsers_[1].host->site);
   run_call(2s);
+  testing::expect_known_issue(
+      [&] { EXPECT_GT(browsers_[1].capture_times[sender.member_id], now() - 200ms); });
   sender.downlink.mtu = 1500;
   run_call(1s);
   EXPECT_GT(browsers_[1].capture_times[sender.member_id], now() - 200ms);
