@@ -75,3 +75,5 @@ It now keeps 1,000, and splits the feedback. In seed 1012937 the packets overtoo
 A packet that was sent before the connection's first feedback now counts only if it has arrived.
 
 Seed 406341 (P4) had a gap of 242 packets with contiguous RTP numbers, after a gateway's pause. `StreamRewriter` took the jump of the timestamps for a restart; `LossStaysVisibleWhenTheDelayChangesBySeconds` covers the fix.
+
+Seed 2001608 (P4, invalid deliveries) was the simulator's fault. After two NAT rebindings, a new connection had an address of the old one, which repeated its last flight. The simulated DTLS took the keys from it without any check.

@@ -65,7 +65,7 @@ foreach(seed 1240346 3002046 3001317 1240620 3002562 3006388)
 endforeach()
 add_test(NAME sim.replay COMMAND listcast-sim --seed 1000 --count 12 --check-replay)
 # A browser's NAT rebinds; its downlink reorders; its receive buffer overflows in a pause.
-foreach(seed 1202 1275 31801 31039 205642 1012093 1012937 123 257 253)
+foreach(seed 1202 1275 31801 31039 205642 2001608 1012093 1012937 123 257 253)
   add_test(NAME sim.gateways.seed_${seed} COMMAND listcast-sim --gateways --seed ${seed})
 endforeach()
 # A sender's first packets reach an SDK member before the roster that names it; a whole call moves;

@@ -54,9 +54,12 @@ std::optional<webrtc::SrtpKeys> webrtc::DtlsEndpoint::handle_datagram(
   if (datagram.size() != 2 + sizeof(SrtpKey)) return {};
   const uint8_t flight = datagram[1];
   if (flight + 1 < connection.last_sent_flight) return {};
+  // The last two flights authenticate the first two, so those of another handshake fail.
+  const ByteView key = datagram.subspan(2);
+  if (flight + 1 < kLastFlight) std::ranges::copy(key, connection.keys.inbound.begin());
+  if (!std::ranges::equal(key, connection.keys.inbound)) return {};
   if (flight < kLastFlight) send_flight(connection, flight + 1, sink_);
   if (flight + 1 < kLastFlight || std::exchange(is_complete_, true)) return {};
-  std::ranges::copy(datagram.subspan(2), connection.keys.inbound.begin());
   return connection.keys;
 }
 
