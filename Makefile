@@ -1,7 +1,7 @@
 JOBS ?= $(shell nproc)
 BUILD_DIRECTORY := build/release
 
-.PHONY: bench-peer bench-webrtc build configure configure-profile-guided demo package sdk-arm64 test test-clone test-upgrade test-sdk-builds test-full-load test-scenarios sanitize fuzz lint model clean
+.PHONY: bench-peer bench-webrtc build configure configure-profile-guided demo package sdk-arm64 test test-clone test-upgrade test-sdk-builds test-full-load test-scenarios sanitize sanitize-address sanitize-thread build-thread-sanitizer build-fuzzer fuzz lint model clean
 
 build: configure-profile-guided
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target listcast listcast-lab
@@ -80,30 +80,40 @@ test-full-load: configure
 	  || status=1; \
 	$(BUILD_DIRECTORY)/test-bin/listcast-sim --count 100000 && exit $$status
 
-# The unit tests and a simulator batch under ASan with UBSan. The unit and SDK tests under TSan, apart
-# from the long single-threaded ones. TSan cannot see the synchronization inside Debian's libraries.
-# It also adds members to protobuf's map fields, so Debian's library crashes in the reflection that
-# the single-threaded LiveKitTest uses.
-sanitize: export TSAN_OPTIONS := ignore_noninstrumented_modules=1:suppressions=$(CURDIR)/tests/tsan.supp
-sanitize:
+sanitize: sanitize-address sanitize-thread
+
+# The unit tests and a simulator batch under ASan with UBSan.
+sanitize-address:
 	tools/install-packages sdk build
 	cmake --preset asan --log-level=WARNING
 	cmake --build build/asan -j $(JOBS) --target unit_tests listcast-sim
 	ctest --test-dir build/asan -j $(JOBS) --output-on-failure --no-tests=error -R '^unit\.|^sim\.batch'
+
+build-thread-sanitizer:
+	tools/install-packages sdk build
 	cmake --preset tsan --log-level=WARNING
-	cmake --build build/tsan -j $(JOBS) --target unit_tests sdk_test
+	cmake --build build/tsan -j $(JOBS) --target thread_sanitizer_tests sdk_test
+
+# The unit and SDK tests under TSan, apart from the long single-threaded ones. TSan cannot see the
+# synchronization inside Debian's libraries.
+# It also adds members to protobuf's map fields, so Debian's library crashes in the reflection that
+# the single-threaded LiveKitTest uses.
+sanitize-thread: export TSAN_OPTIONS := ignore_noninstrumented_modules=1:suppressions=$(CURDIR)/tests/tsan.supp
+sanitize-thread: build-thread-sanitizer
 	GTEST_FILTER='-*Thousands*' ctest --test-dir build/tsan -j $(JOBS) --output-on-failure \
-	  --no-tests=error -R '^unit\.|^sdk' -E '^unit\.(client|sim_scripted)|/LiveKitTest\.'
+	  --no-tests=error -R '^unit\.|^sdk' -E '/LiveKitTest\.'
 
 model:
 	tools/install-packages model
 	models/check
 
-FUZZ_SECONDS ?= 20
-fuzz:
+build-fuzzer:
 	tools/install-packages sdk build lint
 	cmake --preset fuzz --log-level=WARNING
 	cmake --build build/fuzz -j $(JOBS) --target listcast-fuzz
+
+FUZZ_SECONDS ?= 20
+fuzz: build-fuzzer
 	tools/run-fuzzers $(FUZZ_SECONDS)
 
 lint: configure

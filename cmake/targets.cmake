@@ -53,6 +53,7 @@ endfunction()
 
 include(GoogleTest)
 add_custom_target(unit_tests)
+add_custom_target(thread_sanitizer_tests)
 
 # Defines the GoogleTest program <name>_test from the .cc files of the current directory. The
 # remaining arguments are the libraries it links.
@@ -64,6 +65,10 @@ function(listcast_add_unit_test name)
     ${ARGN} listcast_emulation GTest::gmock_main ${RAPIDCHECK_LIBRARY})
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
   add_dependencies(unit_tests ${name}_test)
+  # These two are long and single-threaded.
+  if(NOT name MATCHES "^(client|sim_scripted)$")
+    add_dependencies(thread_sanitizer_tests ${name}_test)
+  endif()
   # One CTest test per case, so that the slow cases of one program run in parallel.
   gtest_discover_tests(${name}_test TEST_PREFIX unit.${name}. NO_PRETTY_VALUES
     DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120
