@@ -46,8 +46,8 @@ def list_relay_pids(command_pid: int) -> list[int]:
 
 
 def list_napi_pids(command_pid: int) -> list[int]:
-    output = subprocess.run(["pgrep", f"^napi/bench{command_pid}-"], stdout=subprocess.PIPE).stdout
-    return [int(pid) for pid in output.split()]
+    lines = subprocess.check_output(["ps", "-eo", "pid,args"], text=True).splitlines()
+    return [int(line.split()[0]) for line in lines if f"[napi/bench{command_pid}-" in line]
 
 
 def read_schedules(pids: list[int]) -> dict[Path, list[int]]:

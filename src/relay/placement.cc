@@ -26,6 +26,7 @@ void RelayCore::offer_calls(TimePoint now) {
                               static_cast<double>(std::exchange(forwarded_work_, 0) + 1);
   reported_work_ = 0;
   demand_ = utilization_ * demand_ratio;
+  if (!scheduler_.is_shedding()) demand_before_shedding_ += (demand_ - demand_before_shedding_) / 4;
   const double load = load_table_->get_load(now);
   // Clients would wait for a busy relay to move its calls, and avoid it for a minute.
   if (!load_table_->is_recovering(now)) attachments_.set_load_percent(std::lround(100 * load));

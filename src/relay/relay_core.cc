@@ -16,6 +16,8 @@ constexpr Duration kReportedBacklogAge = 10ms;
 constexpr Duration kBacklogReportDuration = 500ms;
 // No round of the thread's own takes this long.
 constexpr Duration kStallAge = RoundBudget::kMaxRoundDuration * 6 / 5;
+// 1, and the error of the measurement. Below it, shedding has only removed an old backlog.
+constexpr double kMaxSustainableDemand = 1.04;
 
 }  // namespace
 
@@ -83,8 +85,10 @@ void RelayCore::set_load(TimePoint now, const Load& load) {
     scheduler_.invalidate_cutoff();
     for (auto& [neighbor, link] : congested_links_) link.get_scheduler().invalidate_cutoff();
   }
-  if (load_table_->is_offering_calls() && load_table_->get_load(now) < 1)
+  if (demand_before_shedding_ < kMaxSustainableDemand ||
+      (load_table_->is_offering_calls() && load_table_->get_load(now) < 1)) {
     scheduler_.invalidate_cutoff();
+  }
   offer_calls(now);
   // Shedding costs each stream a keyframe, which a nearly full relay has no room for.
   if (load_table_->is_offering_calls()) scheduler_.await_relief(now);

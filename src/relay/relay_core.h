@@ -178,6 +178,8 @@ class RelayCore final : private MediaHandler {
   double utilization_ = 0;
   // The utilization that forwarding all offered work would cause, at most.
   double demand_ = 0;
+  // Its mean over about 400 ms, up to the start of shedding.
+  double demand_before_shedding_ = 0;
   // Until then, a peer's silence may be due to this thread's late reads.
   TimePoint stall_end_;
   // Packets times receivers, since the last round of offers.
