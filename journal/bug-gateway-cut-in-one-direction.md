@@ -67,3 +67,7 @@ Seeds 400,000 to 409,999 had 7 failures: three of the causes in `bug-rare-verdic
 |---|---|---|
 | P5, video only, 1.00 to 1.04 s (seed 1014425) | Pages sample every 100 ms, so a call's members leave a silent gateway up to 100 ms apart. The first takes the keyframe, and the last waits 300 ms, because browsers ignore earlier requests. With round trips of 80 to 110 ms that exceeds 1 s. | The sender holds the request while other members of the failed gateway are still silent. It cannot tell them from muted ones yet, so that would delay most failovers by the hold. |
 | P2, 2.3 to 3.0 s (seed 409336) | All members are on a gateway without the directory, and somebody joins through another gateway and leaves before the roster has been passed on. | A gateway that notices the loss of the directory without a pending change. See the table above for its risk. |
+
+**The rate after 20% loss toward a relay stays open.** `RandomMovesFiltersAndLossKeepOrderUniquenessAndLeaves` fails 15 of 240 seeds, which need video within 2 s. In four traces the limit was a loss test's or a
+search's, just below the demand. Recovery then takes the rest of that test or search interval, up to 2 s, and a search whose last probe lasts 1.1 s to empty a policer's bucket. Ending a test without loss
+after 0.5 s instead of 2 s left 13 failures, and was not kept. A fix has to use a rate before the long probe has proved it, which C5 forbids behind a policer.
