@@ -48,3 +48,7 @@ profiles. It now yields after each page, and runs only when the process has grow
 
 With link-time optimization of the gateway's libraries and a profile of two benchmark trials, a packet took 0.969, 0.962 and 0.977 of the CPU time. I expected 7%. So the remaining time in our code, a third of the whole,
 is mostly waiting for memory too. It was not kept: the default build would need a simulated training run with browsers, and would compile `client`, `gateway`, `rtp` and `webrtc` three times.
+
+## Periodic work
+
+A session's next tick followed from the time of its last one. After one stall of 100 ms, all sessions therefore ticked at the same instant, for good. Each now keeps its phase. This was found by reading, and not measured.

@@ -34,8 +34,7 @@ struct CoreResources {
   TimerQueue timers;
   // Those of the InputQueues. Each runs after all `timers` that the previous one has woken.
   TimerQueue input_timers;
-  // Of the InputQueues. A core that measures no load keeps that of a busy one.
-  Duration hold_duration = select_hold_duration({.recent_utilization = {.total = 1}}, false);
+  HoldPolicy hold_policy;
   Admission admission;
   HealthMonitor health{host, random};
   VideoScheduler video;

@@ -122,10 +122,8 @@ void GatewayCore::measure_load(TimePoint now) {
                                           resources.counters.sent_packet_count,
                           .video_packet_count = resources.video.get_served_count()});
   resources.video.update_layers(now, load_meter_.get_load());
-  if (times.cpu_time > 0ns) {
-    resources.hold_duration =
-        select_hold_duration(load_meter_.get_load(), resources.video.is_shedding());
-  }
+  if (times.cpu_time > 0ns)
+    resources.hold_policy.set_load(load_meter_.get_load(), resources.video.is_shedding());
   Admission::State state{.load = load_meter_.get_load(),
                          .limited_member_count = resources.video.count_limited_receivers(),
                          .peer_count = standby_peer_count_};

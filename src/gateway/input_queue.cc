@@ -9,8 +9,14 @@ namespace {
 
 // A stall or a keyframe can need more, which is then freed.
 constexpr size_t kMaxRetainedSize = 48 * 1024;
-// With the wait for its turn, a packet of a busy thread leaves within 10 ms.
+// For the hold and the wait for a turn, so that 99% of the packets leave within 10 ms.
+constexpr Duration kDelayBudget = 9ms;
 constexpr Duration kMaxHoldDuration = 6ms;
+// A shorter hold would cost more processor time than it gains.
+constexpr Duration kMinHoldDuration = 3ms;
+// The margin follows the lateness that this share of the turns exceeds, by this step per turn.
+constexpr int kLatePercent = 2;
+constexpr Duration kMarginStep = 20us;
 // Between these utilizations, the hold grows from nothing to its maximum.
 constexpr double kIdleUtilization = 0.05;
 constexpr double kBusyUtilization = 0.12;
@@ -19,26 +25,32 @@ constexpr Duration kSheddingHoldDuration = 16ms;
 
 }  // namespace
 
-Duration select_hold_duration(const Load& load, bool is_shedding) {
-  if (is_shedding) return kSheddingHoldDuration;
-  const double ratio =
-      (load.recent_utilization.total - kIdleUtilization) / (kBusyUtilization - kIdleUtilization);
-  return from_seconds(std::clamp(ratio, 0.0, 1.0) * to_seconds(kMaxHoldDuration));
+void HoldPolicy::add_turn(Duration lateness) {
+  margin_ += (lateness > margin_ ? kMarginStep : 0ns) - kMarginStep * kLatePercent / 100;
+  margin_ = std::clamp(margin_, kDelayBudget - kMaxHoldDuration, kDelayBudget - kMinHoldDuration);
+}
+
+Duration HoldPolicy::get_duration() const {
+  if (is_shedding_) return kSheddingHoldDuration;
+  const double ratio = (utilization_ - kIdleUtilization) / (kBusyUtilization - kIdleUtilization);
+  return std::min(from_seconds(std::clamp(ratio, 0.0, 1.0) * to_seconds(kMaxHoldDuration)),
+                  kDelayBudget - margin_);
 }
 
 void InputQueue::add_datagram(TimePoint arrival_time, const IceRoute& route, ByteView datagram) {
-  // A receiver's jitter buffer grows by the time that a repair takes.
-  if (rtp::starts_with_nack(datagram)) {
-    timer_.schedule_round(arrival_time);
-  } else if (datagrams_.get_count() == 0) {
+  if (datagrams_.get_count() == 0) {
     // Whole milliseconds let one wakeup serve several calls.
-    timer_.schedule_round(std::chrono::floor<std::chrono::milliseconds>(
-        arrival_time + (has_local_receivers_ ? hold_duration_ : 0ns)));
+    deadline_ = std::chrono::floor<std::chrono::milliseconds>(
+        arrival_time + (has_local_receivers_ ? policy_.get_duration() : 0ns));
+    timer_.schedule_round(deadline_);
   }
+  // A receiver's jitter buffer grows by the time that a repair takes.
+  if (rtp::starts_with_nack(datagram)) timer_.schedule_round(arrival_time);
   datagrams_.add_datagram(arrival_time, route, datagram);
 }
 
 TimePoint InputQueue::handle_timeout(TimePoint now) {
+  if (has_local_receivers_) policy_.add_turn(now - deadline_);
   handle_datagrams_(now, datagrams_);
   if (datagrams_.get_memory_size() > kMaxRetainedSize) datagrams_ = {};
   datagrams_.clear();

@@ -43,9 +43,25 @@ class DatagramList {
   Bytes bytes_;
 };
 
-// Returns how long a thread with `load` holds a call's input. Delay is spent only where it saves
-// processor time that is needed (journal/gateway-input-hold.md).
-Duration select_hold_duration(const Load& load, bool is_shedding);
+// Decides how long a thread holds a call's input. Delay is spent only where it saves processor time
+// that is needed, and only as far as late turns leave room (journal/gateway-input-hold.md).
+class HoldPolicy {
+ public:
+  // Until the first call, the thread counts as busy.
+  void set_load(const Load& load, bool is_shedding) {
+    utilization_ = load.recent_utilization.total;
+    is_shedding_ = is_shedding;
+  }
+  // A call's turn has come `lateness` after its deadline.
+  void add_turn(Duration lateness);
+  Duration get_duration() const;
+
+ private:
+  double utilization_ = 1;
+  bool is_shedding_ = false;
+  // A high percentile of the turns' lateness.
+  Duration margin_{};
+};
 
 // Holds the media of one call's browsers briefly. The call is then handled in one pass, while its
 // state is in the cache, and its output forms batches. Sans-I/O.
@@ -54,8 +70,8 @@ class InputQueue {
   using Handler = std::function<void(TimePoint now, const DatagramList& datagrams)>;
 
   // Both references outlive the queue. `handle_datagrams` must not use or destroy it.
-  InputQueue(TimerQueue& timers, const Duration& hold_duration, Handler handle_datagrams)
-      : hold_duration_(hold_duration),
+  InputQueue(TimerQueue& timers, HoldPolicy& policy, Handler handle_datagrams)
+      : policy_(policy),
         handle_datagrams_(std::move(handle_datagrams)),
         timer_(timers, std::bind_front(&InputQueue::handle_timeout, this)) {}
 
@@ -69,7 +85,8 @@ class InputQueue {
  private:
   TimePoint handle_timeout(TimePoint now);
 
-  const Duration& hold_duration_;
+  HoldPolicy& policy_;
+  TimePoint deadline_;
   bool has_local_receivers_ = false;
   const Handler handle_datagrams_;
   DatagramList datagrams_;

@@ -47,7 +47,7 @@ class LocalCall {
   const std::unique_ptr<ClusterPort> port_;
   const std::shared_ptr<client::SharedPort> shared_port_;
   TimerQueue::Timer timer_;
-  InputQueue input_queue_{resources_.input_timers, resources_.hold_duration,
+  InputQueue input_queue_{resources_.input_timers, resources_.hold_policy,
                           std::bind_front(&LocalCall::handle_input, this)};
 };
 

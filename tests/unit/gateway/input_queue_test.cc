@@ -24,9 +24,9 @@ class InputQueueTest : public ::testing::Test {
   }
 
   TimerQueue timers_;
-  const Duration hold_duration_ = 6ms;
+  HoldPolicy policy_;
   size_t handled_count_ = 0;
-  InputQueue queue_{timers_, hold_duration_, [this](TimePoint, const DatagramList& datagrams) {
+  InputQueue queue_{timers_, policy_, [this](TimePoint, const DatagramList& datagrams) {
                       handled_count_ += datagrams.get_count();
                     }};
 };
@@ -60,9 +60,29 @@ TEST_F(InputQueueTest, DatagramJoinsAPendingTurnButStartsNoneWithinARound) {
   EXPECT_EQ(run_round(19ms), 1);
 }
 
-TEST(HoldDurationTest, GrowsWithTheNeedForProcessorTime) {
+TEST_F(InputQueueTest, LateTurnsShortenTheHoldWhileTheyLast) {
+  Duration time = 1s;
+  // Every tenth turn is late.
+  const auto run_turns = [&](Duration lateness) {
+    for (int index = 0; index < 10'000; ++index, time += 20ms) {
+      queue_.add_datagram(TimePoint(time), {}, kMedia);
+      const Duration deadline = timers_.get_next_deadline().time_since_epoch();
+      ASSERT_EQ(run_round(deadline + (index % 10 == 0 ? lateness : 0ms)), 1);
+    }
+  };
+  run_turns(5ms);
+  EXPECT_NEAR(to_milliseconds(policy_.get_duration()), 4, 0.1);
+  run_turns(12ms);
+  EXPECT_NEAR(to_milliseconds(policy_.get_duration()), 3, 0.1);
+  run_turns(1ms);
+  EXPECT_EQ(policy_.get_duration(), 6ms);
+}
+
+TEST(HoldPolicyTest, GrowsWithTheNeedForProcessorTime) {
   const auto select_duration = [](double utilization, bool is_shedding) {
-    return select_hold_duration({.recent_utilization = {.total = utilization}}, is_shedding);
+    HoldPolicy policy;
+    policy.set_load({.recent_utilization = {.total = utilization}}, is_shedding);
+    return policy.get_duration();
   };
   EXPECT_EQ(select_duration(0.04, false), 0ms);
   EXPECT_EQ(select_duration(0.2, false), 6ms);
