@@ -1,17 +1,25 @@
-"""Measures what livekit-client costs a gateway beside our own client, and its time to first audio.
+"""Measures LiveKit's SDKs beside our own client: CPU time, first audio, egress, layers and data.
 
+With $LISTCAST_PREVIOUS_SOURCE, a built tree of release 0.5.0, test_egress also measures that.
 Run as root, one test at a time: python3 -m pytest -s tests/e2e/measure_livekit.py -k cost
 """
 
+import concurrent.futures
 import contextlib
+import os
 import re
+import signal
+import subprocess
 import time
 from pathlib import Path
 
+import pytest
+
 from harness.home_link import HomeLink
-from harness.local_cluster import wait_until
+from harness.local_cluster import LISTCAST, wait_until
 from home_call import GATEWAY, start_home_call
 from livekit_clients import LiveKitMeeting
+from meeting_page import ChromiumPage
 
 MEMBER_COUNT = 4
 RUN_COUNT = 3
@@ -83,8 +91,14 @@ def test_first_audio(namespace, make_cluster, tmp_path, livekit_packages):
         with link.namespace.enter(), LiveKitMeeting(home.cluster, "call", livekit_packages) as far:
             for _ in range(RUN_COUNT):
                 flag = "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*, EXCLUDE 10.0.0.*"
-                browser = far.start_browser_client(extra_flags=(flag,))
-                clients = {"livekit-client": browser, "rtc-node": far.start_node_client()}
+                clients = {
+                    "livekit-client": far.start_browser_client((flag,)),
+                    "livekit-client with two connections": far.start_browser_client(
+                        (flag,), singlePeerConnection=False
+                    ),
+                    "rtc-node": far.start_node_client(),
+                    "rtc-node 0.13": far.start_node_client("rtc-node-0"),
+                }
                 for name, client in clients.items():
                     client.run_script("")
                     start_time = time.time()
@@ -92,3 +106,204 @@ def test_first_audio(namespace, make_cluster, tmp_path, livekit_packages):
                     times = wait_until(lambda: client.list_media_times("bob", "audio"))
                     print(f"{name}: first audio after {times[0] - start_time:.2f} s")
                     client.run_script("await room.disconnect()")
+
+
+# Each member shows one video in a large tile, and the others as thumbnails.
+TILES_SCRIPT = """
+    window.connections = [];
+    window.RTCPeerConnection = class extends RTCPeerConnection {
+        constructor(...options) {
+            connections.push(super(...options));
+        }
+    };
+    const [kind, url, token, speaker] = values;
+    const client = window.testRoom = kind === "livekit"
+        ? new livekit.Room({ adaptiveStream: true, dynacast: true })
+        : new (await import("./client/index.js")).Room();
+    window.tiles = {};
+    window.resizeTile = (identity, width) => tiles[identity].style =
+        `position: fixed; top: 0; left: 0; width: ${width}px; height: ${width * 9 / 16}px`;
+    client.on("trackSubscribed", (track, ...rest) => {
+        const { identity } = rest.at(-1);
+        const element = document.body.appendChild(track.attach());
+        if (element.tagName !== "VIDEO") return;
+        tiles[identity] = element;
+        resizeTile(identity, identity === speaker ? 1280 : 160);
+    });
+    await client.connect(url, token);
+    const stream = await navigator.mediaDevices.getUserMedia(
+        { audio: true, video: { width: 1280, height: 720 } });
+    for (const track of stream.getTracks()) {
+        const source = track.kind === "audio" ? "microphone" : "camera";
+        await client.localParticipant.publishTrack(track, { source });
+    }"""
+# A busy machine then lowers the frame rate, which leaves the bit rates as they are.
+KEEP_RESOLUTION_SCRIPT = """
+    const senders = connections.flatMap((each) => each.getSenders());
+    for (const sender of senders.filter(({ track }) => track?.kind === "video")) {
+        const degradationPreference = "maintain-resolution";
+        await sender.setParameters({ ...sender.getParameters(), degradationPreference });
+    }"""
+SUM_STATISTIC_SCRIPT = """
+    const reports = await Promise.all(connections.map((each) => each.getStats()));
+    return reports.flatMap((report) => [...report.values()])
+        .filter(({ type, rid }) => type === values[0] && rid === (values[2] ?? undefined))
+        .reduce((sum, entry) => sum + (entry[values[1]] ?? 0), 0);"""
+
+
+@pytest.fixture(scope="module")
+def camera_file(tmp_path_factory):
+    """Its noise makes the encoders use their whole bit rates, as a real camera does."""
+    file = tmp_path_factory.mktemp("camera") / "camera.y4m"
+    source = "testsrc2=size=1280x720:rate=20:duration=2,noise=alls=6:allf=t,format=yuv420p"
+    subprocess.run(["ffmpeg", "-v", "error", "-f", "lavfi", "-i", source, file], check=True)
+    return file
+
+
+@contextlib.contextmanager
+def start_tiled_call(make_cluster, packages, camera_file, kind, member_count):
+    """Yields the members. Each shows member 0 in the large tile, and that one shows member 1."""
+    program = LISTCAST
+    if kind == "previous":
+        if "LISTCAST_PREVIOUS_SOURCE" not in os.environ:
+            pytest.skip("LISTCAST_PREVIOUS_SOURCE is not set")
+        program = Path(os.environ["LISTCAST_PREVIOUS_SOURCE"], "build/release/bin/listcast")
+    cluster = make_cluster(site_count=1, gateways_per_site=1, program=program)
+    if kind == "previous":
+        cluster.initialize_directory = lambda: None  # That release has no `directory init`.
+    cluster.start_all()
+    flags = (f"--use-file-for-fake-video-capture={camera_file}", "--window-size=1400,900")
+    with LiveKitMeeting(cluster, "call", packages) as meeting:
+        members = []
+        for identity in map(str, range(member_count)):
+            if kind == "livekit":
+                member = meeting.start_browser_client(flags)
+                token = meeting.create_livekit_token(identity)
+            else:
+                member = meeting.enter_context(contextlib.closing(ChromiumPage(extra_flags=flags)))
+                member.open_url(cluster.get_gateway_url(GATEWAY))
+                token = meeting.create_token(identity)
+            speaker = "1" if identity == "0" else "0"
+            member.run_script(TILES_SCRIPT, kind, meeting.get_url(), token, speaker)
+            members.append(member)
+        for member in members:
+            member.run_script(KEEP_RESOLUTION_SCRIPT)
+        yield members
+
+
+@pytest.mark.parametrize("member_count", [5, 8])
+@pytest.mark.parametrize("kind", ["previous", "own", "livekit"])
+def test_egress(make_cluster, livekit_packages, camera_file, kind, member_count):
+    with start_tiled_call(make_cluster, livekit_packages, camera_file, kind, member_count) as members:
+
+        def sample_call():
+            return time.time(), *(
+                sum(each.run_script(SUM_STATISTIC_SCRIPT, "candidate-pair", name) for each in members)
+                for name in ("bytesReceived", "bytesSent")
+            )
+
+        time.sleep(20)
+        start = sample_call()
+        time.sleep(10)
+        seconds, *byte_counts = (later - earlier for earlier, later in zip(start, sample_call()))
+        egress, upload = (8 * count / seconds / member_count / 1000 for count in byte_counts)
+        heights = members[-1].run_script("return Object.values(tiles).map((e) => e.videoHeight)")
+        print(f"{kind}, {member_count}: egress {egress:.0f}, upload {upload:.0f} kbit/s; {heights}")
+
+
+@pytest.mark.parametrize("kind", ["own", "livekit"])
+def test_layer_demand(make_cluster, livekit_packages, camera_file, kind):
+    """From the resizing of the only large tile, until the top layer's last or first frame."""
+    with start_tiled_call(make_cluster, livekit_packages, camera_file, kind, 2) as (sender, viewer):
+        times = []
+        for _ in range(RUN_COUNT):
+            viewer.wait_for_script("return tiles[0]?.videoHeight === 720")
+            time.sleep(2)
+            start_time = frame_time = time.time()
+            viewer.run_script("resizeTile(0, 160)")
+            frame_count = 0
+            while time.time() < start_time + 4:
+                count = sender.run_script(SUM_STATISTIC_SCRIPT, "outbound-rtp", "framesSent", "f")
+                if count != frame_count:
+                    frame_count, frame_time = count, time.time()
+            return_time = time.time()
+            viewer.run_script("resizeTile(0, 1280)")
+            while not viewer.run_script("return tiles[0].videoHeight === 720"):
+                assert time.time() < return_time + 20
+            times.append(f"{frame_time - start_time:.2f}/{time.time() - return_time:.2f}")
+        print(f"{kind}: the top layer stops/returns after {', '.join(times)} s")
+
+
+# Counts the tracks, and the numbered messages that arrive in order.
+JOIN_SCRIPT = """
+    const [url, token, trackCount] = values;
+    Object.assign(globalThis, { subscribedCount: 0, messageCounts: {}, messageTime: 0 });
+    const nextNumbers = {};
+    room.removeAllListeners();
+    room.on("trackSubscribed", () => ++subscribedCount);
+    room.on("dataReceived", (payload, sender, _kind, topic) => {
+        const number = new DataView(payload.buffer, payload.byteOffset).getUint32(0);
+        const key = `${sender?.identity} ${topic}`;
+        if (number === (nextNumbers[key] ?? 0)) messageCounts[topic] = (messageCounts[topic] ?? 0) + 1;
+        nextNumbers[key] = number + 1;
+        messageTime = Date.now() / 1000;
+    });
+    await room.connect(url, token, { autoSubscribe: true });
+    const source = new livekit.AudioSource(48000, 1);
+    for (let index = 0; index < trackCount; ++index) {
+        const track = livekit.LocalAudioTrack.createAudioTrack(`track ${index}`, source);
+        await room.localParticipant.publishTrack(track, new livekit.TrackPublishOptions());
+    }"""
+FLOOD_SCRIPT = """
+    const [topic, count, size, destination_identities] = values;
+    void (async () => {
+        for (let number = 0; number < count; ++number) {
+            const payload = new Uint8Array(size);
+            new DataView(payload.buffer).setUint32(0, number);
+            const options = { reliable: true, topic, destination_identities };
+            await room.localParticipant.publishData(payload, options);
+        }
+    })();"""
+
+
+def measure_flood(clients, topic, sender_count, count, size, recipients):
+    """Returns the seconds until the last recipient has the last message."""
+    start_time = time.time()
+    for client in clients[:sender_count]:
+        client.run_script(FLOOD_SCRIPT, topic, count, size, recipients)
+    expected_count = sender_count * count * (len(recipients) or len(clients) - 1)
+    script = "return messageCounts[values[0]] ?? 0"
+    wait_until(lambda: sum(each.run_script(script, topic) for each in clients) == expected_count)
+    return max(each.run_script("return messageTime") for each in clients) - start_time
+
+
+@pytest.mark.parametrize("site_count", [1, 2])
+def test_full_room(make_cluster, livekit_packages, site_count):
+    """Twelve members with three tracks each, and four hidden ones. The first six share a site."""
+    cluster = make_cluster(site_count=site_count, gateways_per_site=1)
+    cluster.start_all()
+    with LiveKitMeeting(cluster, "call", livekit_packages) as meeting:
+        clients = [meeting.start_node_client() for _ in range(16)]
+
+        def join_call(index):
+            token = meeting.create_livekit_token(str(index), hidden=index >= 12)
+            url = meeting.get_url(cluster.sites[-1 if index >= 6 else 0])
+            clients[index].run_script(JOIN_SCRIPT, url, token, 3 if index < 12 else 0)
+
+        for client in clients:
+            client.run_script("")
+        start_time = time.time()
+        with concurrent.futures.ThreadPoolExecutor(len(clients)) as pool:
+            list(pool.map(join_call, range(len(clients))))
+        script = "return subscribedCount"
+        wait_until(lambda: [each.run_script(script) for each in clients] == [33] * 12 + [36] * 4)
+        print(f"{site_count} sites: all tracks after {time.time() - start_time:.1f} s")
+        floods = [(1, 1, 10, ["6"]), (1, 1, 15_000, []), (1, 2000, 10, ["6"])]
+        floods += [(1, 66, 15_000, ["6"]), (1, 200, 100, []), (12, 50, 100, [])]
+        for index, flood in enumerate(floods):
+            seconds = measure_flood(clients, str(index), *flood)
+            print(f"senders, messages, bytes, recipients {flood}: {seconds:.2f} s")
+
+        clients.pop().process.send_signal(signal.SIGSTOP)
+        seconds = measure_flood(clients, "paused", 1, 200, 100, [])
+        print(f"200 messages of 100 bytes to all, of whom one is paused: {seconds:.2f} s")

@@ -149,23 +149,31 @@ void DataExchange::handle_timeout(TimePoint now) {
     frame.mutable_acknowledgement()->set_refuses_repetitions(refuses_repetitions_);
     transmit_frame(now, peer, frame, std::exchange(channel.is_request_repeated, false));
   }
-  for (size_t idle_count = 0; idle_count < channels_.size() && byte_budget_.get_tokens(now) > 0;) {
-    auto entry = channels_.upper_bound(last_receiver_);
-    if (entry == channels_.end()) entry = channels_.begin();
-    last_receiver_ = entry->first;
-    const bool has_sent = send_fragment(now, *peers_.find_peer(entry->first), entry->second);
-    idle_count = has_sent ? 0 : idle_count + 1;
-  }
+  for (Scheduler& scheduler : schedulers_) send_fragments(now, scheduler);
   next_deadline_ = kNever;
   for (const auto& [member, channel] : channels_) {
     next_deadline_ = std::min(next_deadline_, channel.sender.get_expiry());
-    if (!peers_.find_peer(member)->channel.has_peer_state()) continue;
+    const Peer& peer = *peers_.find_peer(member);
+    if (!peer.channel.has_peer_state()) continue;
     // An empty budget is refilled for several fragments per wakeup.
-    const TimePoint budget_time = byte_budget_.get_tokens(now) > 0
-                                      ? now
-                                      : byte_budget_.get_available_time(kDataFragmentBytes);
+    TokenBucket& budget = get_scheduler(peer).byte_budget;
+    const TimePoint budget_time =
+        budget.get_tokens(now) > 0 ? now : budget.get_available_time(kDataFragmentBytes);
     next_deadline_ =
         std::min(next_deadline_, std::max(channel.sender.get_next_deadline(), budget_time));
+  }
+}
+
+void DataExchange::send_fragments(TimePoint now, Scheduler& scheduler) {
+  for (size_t idle_count = 0;
+       idle_count < channels_.size() && scheduler.byte_budget.get_tokens(now) > 0;) {
+    auto entry = channels_.upper_bound(scheduler.last_receiver);
+    if (entry == channels_.end()) entry = channels_.begin();
+    scheduler.last_receiver = entry->first;
+    const Peer& peer = *peers_.find_peer(entry->first);
+    const bool has_sent =
+        &get_scheduler(peer) == &scheduler && send_fragment(now, peer, entry->second);
+    idle_count = has_sent ? 0 : idle_count + 1;
   }
 }
 
@@ -203,7 +211,7 @@ bool DataExchange::send_fragment(TimePoint now, const Peer& peer, Channel& chann
       channel.sender.poll_frame(now, peer.channel.get_round_trip_time());
   if (!frame) return false;
   const size_t size = transmit_frame(now, peer, *frame, frame->reliable().is_repeated());
-  byte_budget_.consume(now, std::max(size + kPacketOverhead, kMinFragmentCost));
+  get_scheduler(peer).byte_budget.consume(now, std::max(size + kPacketOverhead, kMinFragmentCost));
   return true;
 }
 

@@ -53,7 +53,15 @@ class DataExchange {
     size_t size = 0;
   };
 
+  // Its receivers take turns.
+  struct Scheduler {
+    TokenBucket byte_budget;
+    MemberId last_receiver{};
+  };
+
   Channel& get_channel(MemberId member);
+  Scheduler& get_scheduler(const Peer& peer) { return schedulers_.at(peer.local_member != nullptr); }
+  void send_fragments(TimePoint now, Scheduler& scheduler);
   bool accepts_sender(const Peer& peer) const;
   bool is_refused_by(const Peer& peer) const;
   // `unconfirmed_peer` is null if the recipient has confirmed them.
@@ -75,10 +83,10 @@ class DataExchange {
   std::deque<DataResult> results_;
   // Those whose receiver has a message.
   std::set<MemberId> readable_senders_;
-  // Data is not congestion controlled. This is half of a relay's limit for control messages.
-  TokenBucket byte_budget_{/*tokens_per_second=*/250'000, /*capacity=*/32'000};
-  // The receivers take turns.
-  MemberId last_receiver_{};
+  // Data is not congestion controlled. The first rate is half of a relay's limit for control
+  // messages. The second is for the members of the same gateway, and only limits its CPU time.
+  std::array<Scheduler, 2> schedulers_{{{{/*tokens_per_second=*/250'000, /*capacity=*/32'000}},
+                                        {{/*tokens_per_second=*/1'000'000, /*capacity=*/256'000}}}};
   TimePoint next_deadline_ = kNever;
 };
 

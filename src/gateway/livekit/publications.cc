@@ -14,10 +14,23 @@ constexpr size_t kMaxNameBytes = LocalTracks::kMaxLabelBytes - 4;
 constexpr size_t kMaxCidBytes = 256;
 // A client that has not offered a track by then has cancelled it.
 constexpr Duration kOfferTimeout = 20s;
+constexpr ptrdiff_t kMaxInactiveSectionCount = 8;
 
 bool can_send(const webrtc::MediaSection& section, const lk::TrackInfo& track) {
   return section.can_send && !section.formats.empty() &&
          (section.media == "audio") == (track.type() == lk::AUDIO);
+}
+
+// Most SDKs add a section for each track, and reuse only a rejected one.
+void reject_inactive_sections(std::vector<webrtc::MediaSection>& sections) {
+  const auto is_inactive = [](const webrtc::MediaSection& section) {
+    return !section.can_send && !section.can_receive && !section.formats.empty();
+  };
+  if (std::ranges::count_if(sections, is_inactive) <= kMaxInactiveSectionCount) return;
+  // The first one carries the transport.
+  for (webrtc::MediaSection& section : std::span(sections).subspan(1)) {
+    if (is_inactive(section)) section.formats.clear();
+  }
 }
 
 std::string choose_mime_type(const lk::AddTrackRequest& request) {
@@ -58,9 +71,17 @@ const LiveKitPublications::Track& LiveKitPublications::add_track(
         fmt::format("a track may have a cid of {} bytes, a name of {} bytes and {} layers",
                     kMaxCidBytes, kMaxTrackLabelBytes, webrtc::kMaxLayerCount));
   }
-  size_t layer_count = std::max(request.layers_size(), 1);
-  for (const Track& track : tracks_) layer_count += std::max(track.info.layers_size(), 1);
-  if (layer_count > kMaxTracksPerMember) {
+  const auto count_layers = [&] {
+    size_t count = std::max(request.layers_size(), 1);
+    for (const Track& track : tracks_) count += std::max(track.info.layers_size(), 1);
+    return count;
+  };
+  // No request says that a track has ended before its first offer.
+  for (auto track = tracks_.begin(); track != tracks_.end() && count_layers() > kMaxTracksPerMember;) {
+    const bool is_skipped = track->mid.empty() && track->request_time < offer_time_;
+    track = is_skipped ? tracks_.erase(track) : std::next(track);
+  }
+  if (const size_t layer_count = count_layers(); layer_count > kMaxTracksPerMember) {
     throw SignalingError("too_many_tracks",
                          fmt::format("the tracks would have {} layers; the limit is {}",
                                      layer_count, kMaxTracksPerMember));
@@ -159,6 +180,8 @@ void LiveKitPublications::complete_offer(TimePoint now, OfferRequest& request) {
     return section == sections.end() || !can_send(*section, track.info);
   });
   bind_sections(sections);
+  reject_inactive_sections(sections);
+  offer_time_ = now;
   publications_.clear();
   for (const Track& track : tracks_) {
     if (track.mid.empty()) continue;

@@ -51,6 +51,7 @@ class LiveKitPublications {
 
   std::list<Track> tracks_;
   // Of the last offer.
+  TimePoint offer_time_;
   Publications publications_;
   // Those of its sections that send without a track, as they were answered.
   std::vector<webrtc::MediaSection> unannounced_sections_;

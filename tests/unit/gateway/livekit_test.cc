@@ -389,6 +389,24 @@ TEST_P(LiveKitTest, RefusesATrackThatTheTokenOrTheLimitForbids) {
               HasSubstr("the limit is 16"));
 }
 
+TEST_P(LiveKitTest, TracksThatEndBeforeTheirOfferUseUpNeitherTheLimitNorSections) {
+  const Client client = connect_client({create_token("ann")});
+  std::string sdp = testing::kWebRtcOffer;
+  for (size_t mid = 2; mid < 2 * kMaxTracksPerMember; ++mid) {
+    ASSERT_TRUE(add_track(client, lk::CAMERA).has_track_published());
+    sdp += fmt::format(
+        "m=video 9 UDP/TLS/RTP/SAVPF 96\r\nc=IN IP4 0.0.0.0\r\na=inactive\r\n"
+        "a=rtpmap:96 VP8/90000\r\na=mid:{}\r\n",
+        mid);
+    lk::SignalRequest request;
+    request.mutable_offer()->set_sdp(sdp);
+    client.send_request(request);
+    run_for(100ms);
+    const std::string answer = client.take_responses(lk::SignalResponse::kAnswer).at(0).answer().sdp();
+    EXPECT_EQ(webrtc::parse_offer(answer).sections.back().is_stopped, mid >= 10);
+  }
+}
+
 TEST_P(LiveKitTest, KeepsOneWindowPerSenderForAClientWithoutDataChannels) {
   LiveKitDataBridge bridge(add_participant(0).core,
                            {.send_packet = [](ConnectionRole, ByteView) {}});
