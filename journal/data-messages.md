@@ -19,9 +19,41 @@ None was measured against another. The sender's fixed 2 Mbit/s is half of what a
 A gateway confirms a message only when its browser has it: by a `data` message, or by SCTP's acknowledgement. A resumed receiver therefore gets the rest again, and the browser drops ids that it knows.
 
 The first version numbered messages in the sender's core. A browser could then not repeat anything at its next gateway without duplicates. Now the browser's own number is the id, and receivers drop
-one that has not increased. Our client repeats all that is unconfirmed, and loses nothing. LiveKit's SDKs keep only what they have not yet sent, so they are told of the interruption.
+one that has not increased. Our client repeats all that is unconfirmed, and loses nothing.
 
 A LiveKit client that rebuilds its connection forgets the ids that it has seen, and a test showed one message twice. Its core now refuses what was addressed to an earlier epoch, and the sender reports that as unconfirmed.
+
+## A LiveKit sender that changes its gateway
+
+The SDKs replay packets after a resumption, but trim that buffer by `bufferedAmount`, so it lacks what SCTP has in flight. Only the SCTP stack has those. At 20 messages per second,
+each failover lost those of the outage, with a notice unless they were the first.
+
+| Option | Result |
+|---|---|
+| An exact `last_message_seq` | The packets are no longer in the SDK's buffer. |
+| A small window, so that they stay there | Android and Rust keep not even the last one. |
+| Continue the association after a DTLS restart | Built first. libwebrtc answered with an INIT: it replaces its socket when DTLS restarts. |
+| **Continue DTLS and the association, and acknowledge late** | No loss and no repetition in six flows at 50 messages per second, across a pause, a drain and a kill in a row. |
+
+- **Receiving** is our own code, because usrsctp acknowledges on arrival. It reports no gap blocks, since libwebrtc never retransmits such a chunk. A lost packet therefore costs the sender a timeout of 400 ms.
+- **Where to start:** the token's position is only a lower bound. Without SACKs the client retransmits its oldest chunk first, so the first repeated TSN is the start. That takes up to two timeouts:
+  5.9 s after a pause. A drain stops acknowledging and sends the exact position.
+- **Sending:** five FORWARD-TSN chunks lead the client's stream sequence number to 0 from any value, and usrsctp gets an emulated handshake and a TSN offset.
+- **A silent recipient** would stop the sender for 15 s, so a message is released after 300 ms without progress. The token says so first, and the next gateway then reports `interrupted`.
+  So it does for a message above the congestion window, whose beginning had to be acknowledged.
+- **The first message:** `livekit-client` and Flutter replay nothing for a `last_message_seq` of 0, and drop packet 1 for a value of 1. The gateway sends an RPC at the join, whose replies use that number.
+- **Repetitions:** Rust's SDK numbered packets a year before it dropped repeated ones, so the gateway skips what the `SyncState` names. SDKs without numbers can still get a few twice if both ends move.
+  An exact fix needs a refreshed token before each delivery, 3 kB each, and was not built.
+
+## A steady flow postponed its own retransmission
+
+Messages paused for 2.66 s at a relay failure that cost video 0.12 s. We first blamed the sender's backoff, and ended it when a receiver resumes, which is needed but was not the cause. Each new fragment restarted the timer,
+so it fired only when the window of 128 was full: 2.56 s at 50 per second. The timer now belongs to the oldest fragment: 0.26 s.
+
+## Rate
+
+Each recipient gets its own copy, within 2 Mbit/s. Members of the sender's gateway need no relay, and now have 8 Mbit/s besides: 15 kB reach 15 of them in 0.06 s, against 1.0 s before, and 1 MB reaches one in 1.2 s against 4.2 s
+elsewhere. Between gateways, a relay's limit for control messages stands in the way. One copy with a receiver list would divide that cost by the number of recipients.
 
 ## Release 0.5.0
 

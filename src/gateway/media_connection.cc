@@ -86,6 +86,7 @@ void MediaConnection::post_negotiation_job(JobQueue::Job job) {
 
 void MediaConnection::apply_offer(TimePoint now, const OfferRequest& request) {
   LocalTracks::check_publications(request.publications);
+  needs_close_notice_ = request.needs_close_notice;
   accepts_data_channels_ |= request.options.accepts_data_channels;
   std::set<std::string> published_mids = request.unannounced_mids;
   for (const auto& [mid, publication] : request.publications) published_mids.insert(mid);
@@ -93,6 +94,12 @@ void MediaConnection::apply_offer(TimePoint now, const OfferRequest& request) {
                                                request.options);
   local_tracks_.set_publications(request.publications);
   handler_.handle_answer(now, {std::move(answer), request, role_});
+}
+
+void MediaConnection::close() {
+  if (std::exchange(is_closed_, true) || !needs_close_notice_ || !data_) return;
+  const Bytes record = data_->records.seal_close_notice();
+  ice_.send_batch(record, record.size());
 }
 
 void MediaConnection::send_data(ByteView data) {
@@ -173,7 +180,7 @@ void MediaConnection::handle_dtls_result(TimePoint now, const DtlsServer::Result
     if (result.error) return handler_.send_error({"dtls_failed", *result.error}, "", true);
     if (!result.keys) return;
     connection_.set_keys(*result.keys);
-    if (accepts_data_channels_ && result.record_keys) {
+    if ((accepts_data_channels_ || needs_close_notice_) && result.record_keys) {
       data_.reset(new DataTransport{
           {*result.keys, *result.record_keys, resources_.dtls->get_fingerprint()},
           {*result.record_keys, resources_.random(), webrtc::DtlsRecordLayer::kFirstSequence}});

@@ -48,7 +48,7 @@ class MediaConnection final : private IceServer::Session::Handler {
   // The urgency of its offers and handshake steps.
   void set_request_class(RequestClass request_class) { jobs_->set_request_class(request_class); }
   // It ignores all but ICE checks from now on.
-  void close() { is_closed_ = true; }
+  void close();
 
   // Also sends what has been queued.
   void handle_timeout(TimePoint now);
@@ -81,6 +81,7 @@ class MediaConnection final : private IceServer::Session::Handler {
   const ConnectionRole role_;
   bool is_closed_ = false;
   bool accepts_data_channels_ = false;
+  bool needs_close_notice_ = false;
   // Whether continue_transport has been called, and ICE has yet to find a route.
   bool awaits_route_ = false;
   bool has_deferred_confirmation_ = false;
@@ -91,7 +92,7 @@ class MediaConnection final : private IceServer::Session::Handler {
   size_t pending_negotiation_count_ = 0;
   const std::unique_ptr<JobQueue> jobs_;
   DtlsServer dtls_;
-  // Null without data channels.
+  // Null without data channels and a close notice.
   std::unique_ptr<DataTransport> data_;
   IceServer::Session ice_;
   webrtc::PeerConnection connection_;

@@ -73,6 +73,8 @@ struct OfferRequest {
   webrtc::SubscriptionOptions options;
   // Sections that send, and whose publications follow later.
   std::set<std::string> unannounced_mids;
+  // The client has no signaling that could tell it of the session's end, so DTLS does.
+  bool needs_close_notice = false;
 };
 
 // An offer that has yet to be parsed, which takes too long for a media thread.

@@ -8,6 +8,7 @@
 namespace listcast::webrtc {
 namespace {
 
+constexpr uint8_t kAlertType = 21;
 constexpr uint8_t kDataType = 23;
 // In network byte order.
 constexpr uint16_t kVersion = 0xfdfe;
@@ -25,11 +26,11 @@ crypto::AeadBackend::Nonce make_nonce(const RecordKey& key, uint64_t explicit_no
 }
 
 // RFC 5246, section 6.2.3.3.
-std::array<uint8_t, kHeaderSize> make_associated_data(uint64_t number, size_t data_size) {
+std::array<uint8_t, kHeaderSize> make_associated_data(uint8_t type, uint64_t number, size_t data_size) {
   std::array<uint8_t, kHeaderSize> data;
   ByteWriter writer(data);
   writer.write(htobe64(number));
-  writer.write(kDataType);
+  writer.write(type);
   writer.write(kVersion);
   writer.write(htobe16(data_size));
   return data;
@@ -52,17 +53,26 @@ bool DtlsRecordLayer::has_data(ByteView datagram) {
 }
 
 Bytes DtlsRecordLayer::seal_record(ByteView data) {
+  return seal_content(kDataType, data);
+}
+
+Bytes DtlsRecordLayer::seal_close_notice() {
+  constexpr std::array<uint8_t, 2> kAlert{/*warning*/ 1, /*close_notify*/ 0};
+  return seal_content(kAlertType, kAlert);
+}
+
+Bytes DtlsRecordLayer::seal_content(uint8_t type, ByteView data) {
   const uint64_t number = kEpochBits + next_sequence_++;
   Bytes record(kHeaderSize + kOverhead + data.size());
   ByteWriter writer(record);
-  writer.write(kDataType);
+  writer.write(type);
   writer.write(kVersion);
   writer.write(htobe64(number));
   writer.write(htobe16(kOverhead + data.size()));
   writer.write(++next_nonce_);
   writer.write_bytes(data);
   outbound_cipher_->seal(make_nonce(keys_.outbound, next_nonce_),
-                         make_associated_data(number, data.size()),
+                         make_associated_data(type, number, data.size()),
                          MutableBytes(record).last(data.size() + crypto::kTagSize));
   return record;
 }
@@ -83,7 +93,7 @@ std::vector<Bytes> DtlsRecordLayer::open_records(ByteView datagram) {
     const ByteView ciphertext = fragment.read_remainder();
     Bytes data(ciphertext.begin(), ciphertext.end());
     const size_t size = data.size() - crypto::kTagSize;
-    if (!inbound_cipher_->open(nonce, make_associated_data(number, size), data)) continue;
+    if (!inbound_cipher_->open(nonce, make_associated_data(type, number, size), data)) continue;
     window_.add_index(sequence);
     data.resize(size);
     records.push_back(std::move(data));

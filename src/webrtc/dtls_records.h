@@ -36,11 +36,15 @@ class DtlsRecordLayer {
   // Whether `datagram`, which is not empty, starts with application data.
   static bool has_data(ByteView datagram);
   Bytes seal_record(ByteView data);
+  // Returns the alert close_notify.
+  Bytes seal_close_notice();
   // Returns the data of the authentic records that are no repetitions.
   std::vector<Bytes> open_records(ByteView datagram);
   uint64_t get_next_sequence() const { return next_sequence_; }
 
  private:
+  Bytes seal_content(uint8_t type, ByteView data);
+
   const RecordKeys keys_;
   const std::unique_ptr<crypto::AeadBackend> inbound_cipher_;
   const std::unique_ptr<crypto::AeadBackend> outbound_cipher_;

@@ -194,11 +194,11 @@ def start_tiled_call(make_cluster, packages, camera_file, kind, member_count):
 @pytest.mark.parametrize("member_count", [5, 8])
 @pytest.mark.parametrize("kind", ["previous", "own", "livekit"])
 def test_egress(make_cluster, livekit_packages, camera_file, kind, member_count):
-    with start_tiled_call(make_cluster, livekit_packages, camera_file, kind, member_count) as members:
+    with start_tiled_call(make_cluster, livekit_packages, camera_file, kind, member_count) as call:
 
         def sample_call():
             return time.time(), *(
-                sum(each.run_script(SUM_STATISTIC_SCRIPT, "candidate-pair", name) for each in members)
+                sum(each.run_script(SUM_STATISTIC_SCRIPT, "candidate-pair", name) for each in call)
                 for name in ("bytesReceived", "bytesSent")
             )
 
@@ -207,7 +207,7 @@ def test_egress(make_cluster, livekit_packages, camera_file, kind, member_count)
         time.sleep(10)
         seconds, *byte_counts = (later - earlier for earlier, later in zip(start, sample_call()))
         egress, upload = (8 * count / seconds / member_count / 1000 for count in byte_counts)
-        heights = members[-1].run_script("return Object.values(tiles).map((e) => e.videoHeight)")
+        heights = call[-1].run_script("return Object.values(tiles).map((e) => e.videoHeight)")
         print(f"{kind}, {member_count}: egress {egress:.0f}, upload {upload:.0f} kbit/s; {heights}")
 
 
@@ -244,7 +244,8 @@ JOIN_SCRIPT = """
     room.on("dataReceived", (payload, sender, _kind, topic) => {
         const number = new DataView(payload.buffer, payload.byteOffset).getUint32(0);
         const key = `${sender?.identity} ${topic}`;
-        if (number === (nextNumbers[key] ?? 0)) messageCounts[topic] = (messageCounts[topic] ?? 0) + 1;
+        messageCounts[topic] ??= 0;
+        if (number === (nextNumbers[key] ?? 0)) ++messageCounts[topic];
         nextNumbers[key] = number + 1;
         messageTime = Date.now() / 1000;
     });
@@ -307,3 +308,21 @@ def test_full_room(make_cluster, livekit_packages, site_count):
         clients.pop().process.send_signal(signal.SIGSTOP)
         seconds = measure_flood(clients, "paused", 1, 200, 100, [])
         print(f"200 messages of 100 bytes to all, of whom one is paused: {seconds:.2f} s")
+
+
+def test_data_on_a_lossy_link(namespace, make_cluster, tmp_path, livekit_packages):
+    """300 kB in 20 messages, from a home link with a round trip of 80 ms."""
+    with start_home_call(namespace, make_cluster, tmp_path) as home:
+        meeting = home.enter_context(LiveKitMeeting(home.cluster, "call", livekit_packages))
+        links, clients = [], []
+        for index in range(2):
+            links.append(home.enter_context(contextlib.closing(HomeLink(namespace, index + 1))))
+            with links[-1].namespace.enter():
+                clients.append(meeting.start_node_client())
+            token = meeting.create_livekit_token(str(index))
+            clients[-1].run_script(JOIN_SCRIPT, meeting.get_url(), token, 0)
+        links[0].uplink.delay_seconds = links[0].downlink.delay_seconds = 0.04
+        for loss_ratio in (0, 0.01, 0.05):
+            links[0].uplink.loss_ratio = loss_ratio
+            seconds = measure_flood(clients, str(loss_ratio), 1, 20, 15_000, [])
+            print(f"loss {loss_ratio:.0%}: {seconds:.2f} s")

@@ -8,7 +8,7 @@ PUBLISH_SCRIPT = """
     await connection.setLocalDescription();
     const response = await fetch("/v1/whip", {
         method: "POST",
-        headers: { Authorization: `Bearer ${values[0]}`, "Content-Type": "application/sdp" },
+        headers: { Authorization: `Bearer ${values[0]}`, "Content-Type": "application/SDP" },
         body: values[1] ?? connection.localDescription.sdp,
     });
     const sdp = await response.text();
@@ -27,6 +27,7 @@ def test_encoder_publishes_until_it_deletes_its_session(meeting):
     assert (status, "invalid_token" in text) == (401, True)
     status, text = encoder.run_script(PUBLISH_SCRIPT, token, "no SDP")
     assert (status, "invalid_sdp" in text) == (400, True)
+    assert encoder.run_script(PUBLISH_SCRIPT, meeting.create_token("bot", "--hidden"))[0] == 403
     viewer.wait_for_script(HAS_ENCODER_SCRIPT, False)
 
     status, location = encoder.run_script(PUBLISH_SCRIPT, token)
@@ -36,3 +37,4 @@ def test_encoder_publishes_until_it_deletes_its_session(meeting):
     assert encoder.run_script(DELETE_SCRIPT, location) == 200
     viewer.wait_for_script(HAS_ENCODER_SCRIPT, False)
     assert encoder.run_script(DELETE_SCRIPT, location) == 404
+    encoder.wait_for_script("return connection.getSenders()[0].transport.state === 'closed'")

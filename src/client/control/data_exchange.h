@@ -60,7 +60,9 @@ class DataExchange {
   };
 
   Channel& get_channel(MemberId member);
-  Scheduler& get_scheduler(const Peer& peer) { return schedulers_.at(peer.local_member != nullptr); }
+  Scheduler& get_scheduler(const Peer& peer) {
+    return schedulers_.at(peer.local_member != nullptr);
+  }
   void send_fragments(TimePoint now, Scheduler& scheduler);
   bool accepts_sender(const Peer& peer) const;
   bool is_refused_by(const Peer& peer) const;

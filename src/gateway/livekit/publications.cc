@@ -77,7 +77,8 @@ const LiveKitPublications::Track& LiveKitPublications::add_track(
     return count;
   };
   // No request says that a track has ended before its first offer.
-  for (auto track = tracks_.begin(); track != tracks_.end() && count_layers() > kMaxTracksPerMember;) {
+  for (auto track = tracks_.begin();
+       track != tracks_.end() && count_layers() > kMaxTracksPerMember;) {
     const bool is_skipped = track->mid.empty() && track->request_time < offer_time_;
     track = is_skipped ? tracks_.erase(track) : std::next(track);
   }

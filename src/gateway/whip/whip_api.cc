@@ -1,5 +1,6 @@
 #include "gateway/whip/whip_api.h"
 
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include "admin/admin_server.h"
@@ -24,7 +25,9 @@ class WhipSessions {
     if (!parsed.claims) throw http::HttpError(401, parsed.error);
     if (!parsed.claims->grants.can_publish)
       throw http::HttpError(403, "the token does not allow publishing");
-    if (!request.get_header_field("content-type").starts_with("application/sdp"))
+    if (parsed.claims->grants.is_hidden)
+      throw http::HttpError(403, "the token is that of a hidden member, whom nobody receives");
+    if (!absl::StartsWithIgnoreCase(std::string(request.get_header_field("content-type")), "application/sdp"))
       throw http::HttpError(415, "expected the Content-Type application/sdp");
     remove_ended_sessions();
     // Knowing it authorizes the deletion, also after the token's expiry.

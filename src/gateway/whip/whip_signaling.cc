@@ -24,6 +24,7 @@ OfferRequest read_offer(const std::string& sdp) {
       throw webrtc::SdpError(fmt::format("the offer sends more than one {} track", section.media));
     request.publications[section.mid] = {label, codec, section.get_layer_count(), labels.size()};
   }
+  request.needs_close_notice = true;
   if (labels.empty()) throw webrtc::SdpError("the offer sends neither audio nor video");
   return request;
 }

@@ -402,7 +402,8 @@ TEST_P(LiveKitTest, TracksThatEndBeforeTheirOfferUseUpNeitherTheLimitNorSections
     request.mutable_offer()->set_sdp(sdp);
     client.send_request(request);
     run_for(100ms);
-    const std::string answer = client.take_responses(lk::SignalResponse::kAnswer).at(0).answer().sdp();
+    const std::string answer =
+        client.take_responses(lk::SignalResponse::kAnswer).at(0).answer().sdp();
     EXPECT_EQ(webrtc::parse_offer(answer).sections.back().is_stopped, mid >= 10);
   }
 }
