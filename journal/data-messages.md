@@ -35,7 +35,10 @@ each failover lost those of the outage, with a notice unless they were the first
 | Continue the association after a DTLS restart | Built first. libwebrtc answered with an INIT: it replaces its socket when DTLS restarts. |
 | **Continue DTLS and the association, and acknowledge late** | No loss and no repetition in six flows at 50 messages per second, across a pause, a drain and a kill in a row. |
 
-- **Receiving** is our own code, because usrsctp acknowledges on arrival. It reports no gap blocks, since libwebrtc never retransmits such a chunk. A lost packet therefore costs the sender a timeout of 400 ms.
+- **Receiving** is our own code, because usrsctp acknowledges on arrival. libwebrtc never retransmits a chunk of a gap block, so the first version sent none, and each
+  loss cost a timeout: 300 kB at 80 ms took 2.35 s without loss and 16.9 s at 5%, against usrsctp's 1.37 and 1.33 s. Now 3 kB behind a missing chunk get gap blocks, and a release is spread over up to 16 SACKs:
+  0.88 and 0.55 s (one run each, in that order on one association, and with the higher rate below). Meanwhile the token makes the next gateway have the connection rebuilt, and report `interrupted`. An SCTP restart
+  worked with libwebrtc, but a usrsctp peer with outstanding data never sent again.
 - **Where to start:** the token's position is only a lower bound. Without SACKs the client retransmits its oldest chunk first, so the first repeated TSN is the start. That takes up to two timeouts:
   5.9 s after a pause. A drain stops acknowledging and sends the exact position.
 - **Sending:** five FORWARD-TSN chunks lead the client's stream sequence number to 0 from any value, and usrsctp gets an emulated handshake and a TSN offset.

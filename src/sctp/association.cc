@@ -351,10 +351,10 @@ void Association::hold_messages(uint64_t position) {
 void Association::handle_timeout(TimePoint now) {
   if (now >= next_deadline_)
     continuation_ ? send_continuation_request(now) : run_in_stack(now, [](Stack& /*stack*/) {});
-  if (const auto tsn = receiver_ ? receiver_->take_acknowledgement(now) : std::nullopt) {
-    // The peer counts all unacknowledged chunks against this window.
+  if (!receiver_) return;
+  for (const std::vector<uint32_t>& value : receiver_->take_acknowledgements(now)) {
     Bytes packet(kHeaderBytes);
-    append_chunk(packet, ChunkType::kSack, {*tsn, kBufferBytes, /*gap blocks*/ 0});
+    append_chunk(packet, ChunkType::kSack, value);
     send_packet(packet, checkpoint_->peer_tag);
   }
 }

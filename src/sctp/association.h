@@ -47,13 +47,16 @@ class Association {
   std::optional<Message> receive_message();
   // See Receiver.
   void hold_messages(uint64_t position);
+  bool has_gap_blocks() const { return receiver_ && receiver_->has_gap_blocks(); }
   bool take_loss() { return receiver_ && receiver_->take_loss(); }
   // Of the reliable messages, which are acknowledged in the order of send_message.
   uint64_t get_sent_count() const { return sent_count_; }
   uint64_t get_acknowledged_count() const { return acknowledged_count_; }
   bool is_established() const { return state_ == State::kEstablished; }
   // Whether the peer has aborted or shut down the association, or has stopped answering.
-  bool is_closed() const { return state_ == State::kClosed; }
+  bool is_closed() const {
+    return state_ == State::kClosed || (receiver_ && receiver_->is_stuck());
+  }
 
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const;

@@ -13,6 +13,13 @@ constexpr size_t kDataHeaderBytes = 12;
 constexpr size_t kFragmentOverhead = 16;
 // After this silence within a message, the peer's congestion window is smaller than the message.
 constexpr Duration kPartialAcknowledgementDelay = 20ms;
+// With less data behind a missing chunk, the peer's timeout repairs it.
+constexpr size_t kMinGapBlockBytes = 3000;
+constexpr size_t kMaxGapBlockCount = 32;
+// A peer's congestion window grows by a packet per SACK.
+constexpr uint64_t kMaxSackCount = 16;
+// Longer than a sender waits for a silent recipient.
+constexpr Duration kMaxWaitDuration = 20s;
 
 }  // namespace
 
@@ -38,7 +45,7 @@ void Receiver::handle_data(TimePoint now, const Chunk& chunk, bool is_first) {
       skip_fragments(std::max<uint64_t>(position, 1) - 1);
     highest_position_ = std::max(highest_position_, position);
   }
-  needs_repetition_ |= position <= acknowledged_position_;
+  needs_repetition_ |= position <= acknowledged_position_ || has_gap_blocks();
   const ByteView payload = chunk.value.subspan(kDataHeaderBytes);
   const size_t size = payload.size() + kFragmentOverhead;
   if (position <= read_position_ || fragments_.contains(position) ||
@@ -46,6 +53,7 @@ void Receiver::handle_data(TimePoint now, const Chunk& chunk, bool is_first) {
     return;
   }
   buffered_size_ += size;
+  wait_time_ = std::min(wait_time_, now);
   fragments_[position] = {
       chunk.flags,
       {static_cast<uint16_t>(read_word(chunk.value, 1) >> 16), read_word(chunk.value, 2),
@@ -65,6 +73,7 @@ void Receiver::skip_fragments(uint64_t position) {
   if (position <= read_position_) return;
   read_position_ = acknowledged_position_ = position;
   partial_message_.reset();
+  wait_time_ = kNever;
   for (; !fragments_.empty() && fragments_.begin()->first <= position;
        fragments_.erase(fragments_.begin())) {
     LISTCAST_ASSERT(buffered_size_ >=
@@ -78,6 +87,7 @@ std::optional<Message> Receiver::take_message() {
   while (auto entry = fragments_.extract(read_position_ + 1)) {
     auto& [flags, message, is_taken] = entry.mapped();
     std::erase(unordered_positions_, ++read_position_);
+    wait_time_ = kNever;
     LISTCAST_ASSERT(buffered_size_ >= message.payload.size() + kFragmentOverhead);
     buffered_size_ -= message.payload.size() + kFragmentOverhead;
     if ((flags & kBeginFlag) != 0) {
@@ -101,7 +111,18 @@ std::optional<Message> Receiver::take_message() {
   return std::nullopt;
 }
 
+bool Receiver::needs_gap_blocks() const {
+  return is_synchronized_ && held_position_ != 0 && buffered_size_ >= kMinGapBlockBytes &&
+         fragments_.begin()->first > read_position_ + 1;
+}
+
+bool Receiver::is_stuck() const {
+  return wait_time_ != kNever && activity_time_ - wait_time_ > kMaxWaitDuration &&
+         !fragments_.contains(read_position_ + 1);
+}
+
 uint64_t Receiver::get_released_position() const {
+  if (needs_gap_blocks()) return read_position_;
   const bool holds_partial_message = partial_message_ && partial_message_->is_reliable &&
                                      partial_message_->position > acknowledged_position_;
   return std::min(held_position_ - 1,
@@ -109,21 +130,44 @@ uint64_t Receiver::get_released_position() const {
 }
 
 TimePoint Receiver::get_next_deadline() const {
+  if (held_position_ == 0) return kNever;
   if (needs_repetition_ || get_released_position() > acknowledged_position_) return {};
   const bool is_within_message =
       read_position_ > acknowledged_position_ && held_position_ > read_position_;
   return is_within_message ? activity_time_ + kPartialAcknowledgementDelay : kNever;
 }
 
-std::optional<uint32_t> Receiver::take_acknowledgement(TimePoint now) {
+// The peer counts all unacknowledged chunks against the window.
+std::vector<uint32_t> Receiver::make_acknowledgement(uint64_t position) const {
+  return {static_cast<uint32_t>(initial_tsn_ + position - 1), kBufferBytes, /*gap blocks*/ 0};
+}
+
+std::vector<std::vector<uint32_t>> Receiver::take_acknowledgements(TimePoint now) {
   const TimePoint deadline = get_next_deadline();
-  if (now < deadline) return std::nullopt;
-  acknowledged_position_ = deadline == TimePoint{}
-                               ? std::max(acknowledged_position_, get_released_position())
-                               : read_position_;
+  if (now < deadline) return {};
+  const uint64_t start = acknowledged_position_;
+  acknowledged_position_ =
+      deadline == TimePoint{} ? std::max(start, get_released_position()) : read_position_;
   needs_repetition_ = false;
   activity_time_ = now;
-  return initial_tsn_ + acknowledged_position_ - 1;
+  const uint64_t distance = acknowledged_position_ - start;
+  const uint64_t count = has_gap_blocks() ? 1 : std::clamp<uint64_t>(distance, 1, kMaxSackCount);
+  std::vector<std::vector<uint32_t>> sacks;
+  for (uint64_t index = 1; index <= count; ++index)
+    sacks.push_back(make_acknowledgement(start + distance * index / count));
+  if (!needs_gap_blocks()) return sacks;
+  std::vector<uint32_t>& sack = sacks.back();
+  size_t block_count = 0;
+  for (const auto& [position, fragment] : fragments_) {
+    const uint64_t offset = position - acknowledged_position_;
+    const bool extends_block = block_count > 0 && (sack.back() & UINT16_MAX) + 1 == offset;
+    if (offset > UINT16_MAX || (!extends_block && block_count == kMaxGapBlockCount)) break;
+    extends_block ? ++sack.back() : sack.emplace_back(offset << 16 | offset);
+    block_count += !extends_block;
+    gap_end_ = std::max(gap_end_, position);
+  }
+  sack[2] = block_count << 16;
+  return sacks;
 }
 
 }  // namespace listcast::sctp

@@ -23,8 +23,8 @@ struct Message {
 };
 
 // Reassembles the peer's DATA chunks. Unlike usrsctp, it can leave a message unacknowledged, so
-// that the peer retransmits it to a later endpoint. It reports no gap blocks, after which libwebrtc
-// would never retransmit a chunk (journal/data-messages.md). Sans-I/O.
+// that the peer retransmits it to a later endpoint. libwebrtc never retransmits a chunk of a gap
+// block, so only bulk data gets those (journal/data-messages.md). Sans-I/O.
 class Receiver {
  public:
   // Longer messages than `max_message_size` are dropped.
@@ -37,14 +37,19 @@ class Receiver {
   void handle_data(TimePoint now, const Chunk& chunk, bool is_first);
   void handle_forward_tsn(uint32_t tsn);
   std::optional<Message> take_message();
-  // Messages from `position` on stay unacknowledged. UINT64_MAX holds none.
+  // Messages from `position` on stay unacknowledged. UINT64_MAX holds none, and 0 ends all SACKs.
   void hold_messages(uint64_t position) { held_position_ = position; }
-  // Returns the cumulative TSN of the SACK that is due, if any.
-  std::optional<uint32_t> take_acknowledgement(TimePoint now);
-  // Of take_acknowledgement.
+  // Returns the values of the SACKs that are due.
+  std::vector<std::vector<uint32_t>> take_acknowledgements(TimePoint now);
+  // Of take_acknowledgements.
   TimePoint get_next_deadline() const;
   // Returns whether a reliable message was dropped because an earlier endpoint has its beginning.
   bool take_loss() { return std::exchange(has_loss_, false); }
+
+  // While this holds, or is about to, no other endpoint can continue the association.
+  bool has_gap_blocks() const { return needs_gap_blocks() || gap_end_ > acknowledged_position_; }
+  // Whether the peer keeps sending, but not the missing chunk.
+  bool is_stuck() const;
 
   uint64_t get_acknowledged_position() const { return acknowledged_position_; }
 
@@ -58,6 +63,8 @@ class Receiver {
 
   int64_t get_position(uint32_t tsn) const;
   void skip_fragments(uint64_t position);
+  bool needs_gap_blocks() const;
+  std::vector<uint32_t> make_acknowledgement(uint64_t position) const;
   // Returns the end of the whole messages that are taken and not held.
   uint64_t get_released_position() const;
 
@@ -74,12 +81,16 @@ class Receiver {
   uint64_t acknowledged_position_ = 0;
   uint64_t held_position_ = UINT64_MAX;
   uint64_t highest_position_ = 0;
+  // The highest position in a gap block.
+  uint64_t gap_end_ = 0;
   // Whether the peer still has every chunk after read_position_.
   bool is_synchronized_ = true;
   bool needs_repetition_ = false;
   bool has_loss_ = false;
   // Of the last chunk or SACK.
   TimePoint activity_time_;
+  // Of the first chunk that has arrived since the last one was read.
+  TimePoint wait_time_ = kNever;
 };
 
 }  // namespace listcast::sctp

@@ -26,7 +26,8 @@ crypto::AeadBackend::Nonce make_nonce(const RecordKey& key, uint64_t explicit_no
 }
 
 // RFC 5246, section 6.2.3.3.
-std::array<uint8_t, kHeaderSize> make_associated_data(uint8_t type, uint64_t number, size_t data_size) {
+std::array<uint8_t, kHeaderSize> make_associated_data(uint8_t type, uint64_t number,
+                                                      size_t data_size) {
   std::array<uint8_t, kHeaderSize> data;
   ByteWriter writer(data);
   writer.write(htobe64(number));

@@ -155,7 +155,7 @@ SUM_STATISTIC_SCRIPT = """
 def camera_file(tmp_path_factory):
     """Its noise makes the encoders use their whole bit rates, as a real camera does."""
     file = tmp_path_factory.mktemp("camera") / "camera.y4m"
-    source = "testsrc2=size=1280x720:rate=20:duration=2,noise=alls=6:allf=t,format=yuv420p"
+    source = "testsrc2=size=1280x720:rate=10:duration=3,noise=alls=6:allf=t,format=yuv420p"
     subprocess.run(["ffmpeg", "-v", "error", "-f", "lavfi", "-i", source, file], check=True)
     return file
 

@@ -124,7 +124,8 @@ void LiveKitDataBridge::update_state(TimePoint now) {
   livekit::state::DataState& state = options_.state;
   const auto summarize_state = [&] {
     return std::tuple(state.associations_size(), state.has_reliable_packets(),
-                      state.has_numbered_packets(), state.may_lose_messages());
+                      state.has_numbered_packets(), state.may_lose_messages(),
+                      state.has_gap_blocks());
   };
   const auto previous_summary = summarize_state();
   for (uint32_t index = 0; index < transports_.size(); ++index) {
@@ -136,11 +137,14 @@ void LiveKitDataBridge::update_state(TimePoint now) {
   }
   if (input_.has_reliable_packets()) state.set_has_reliable_packets(true);
   if (input_.has_numbered_packets()) state.set_has_numbered_packets(true);
-  if (input_.has_released_messages() || pending_report_count_ > 0) {
+  const bool has_gap_blocks = transports_.back().channels.get_association().has_gap_blocks();
+  if (has_gap_blocks) state.set_has_gap_blocks(true);
+  if (has_gap_blocks || input_.has_released_messages() || pending_report_count_ > 0) {
     state.set_may_lose_messages(true);
     safe_time_ = kNever;
   } else if (now >= safe_time_) {
     state.set_may_lose_messages(false);
+    state.set_has_gap_blocks(false);
     safe_time_ = kNever;
   } else if (state.may_lose_messages()) {
     safe_time_ = std::min(safe_time_, now + kSafeStateDelay);

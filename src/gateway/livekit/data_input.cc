@@ -46,7 +46,7 @@ void LiveKitDataInput::read_packets(TimePoint now) {
       released_id_ = entry->first;
     }
   }
-  if (is_stopped_) return association.hold_messages(1);
+  if (is_stopped_) return association.hold_messages(0);
   const PendingMessage* message = find_first_held_message();
   const uint64_t blocked_position =
       blocked_submission_ ? blocked_submission_->position : UINT64_MAX;

@@ -80,7 +80,8 @@ LiveKitSignaling::LiveKitSignaling(std::shared_ptr<http::WebSocket> websocket,
     token_.state.clear_sections();
     token_.record.empty() ? add_request(JoinRequest{token_.jwt, kJoinTimeout})
                           : resume_membership();
-  } else if (token_.record.empty() || token_.state.transports().size() < list_roles().size()) {
+  } else if (token_.record.empty() || token_.state.data().has_gap_blocks() ||
+             token_.state.transports().size() < list_roles().size()) {
     end_session(lk::LeaveRequest::RECONNECT, lk::STATE_MISMATCH);
   } else {
     state_ = State::kAwaitingSyncState;

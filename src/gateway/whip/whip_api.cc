@@ -27,7 +27,8 @@ class WhipSessions {
       throw http::HttpError(403, "the token does not allow publishing");
     if (parsed.claims->grants.is_hidden)
       throw http::HttpError(403, "the token is that of a hidden member, whom nobody receives");
-    if (!absl::StartsWithIgnoreCase(std::string(request.get_header_field("content-type")), "application/sdp"))
+    if (!absl::StartsWithIgnoreCase(std::string(request.get_header_field("content-type")),
+                                    "application/sdp"))
       throw http::HttpError(415, "expected the Content-Type application/sdp");
     remove_ended_sessions();
     // Knowing it authorizes the deletion, also after the token's expiry.

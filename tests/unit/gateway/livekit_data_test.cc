@@ -105,6 +105,16 @@ TEST_P(LiveKitDataTest, NextGatewayReportsAMessageThatASilentRecipientMayLack) {
   EXPECT_FALSE(saved_state_.may_lose_messages());
 }
 
+TEST_P(LiveKitDataTest, SavesThatAnAssociationHasGapBlocks) {
+  start_bridge();
+  for (int index = 0; index < 4; ++index)
+    ASSERT_TRUE(client_.send_message(now(), {kReliableLabel, std::string(1050, 'x')}, true));
+  to_gateway_.erase(to_gateway_.begin());
+  for (const Bytes& packet : std::exchange(to_gateway_, {}))
+    bridge_.value().handle_packet(now(), ConnectionRole::kMain, packet);
+  EXPECT_TRUE(saved_state_.has_gap_blocks());
+}
+
 TEST_P(LiveKitDataTest, ReportsAResumptionBeforeTheFirstPacketOfAnSdkThatWouldDropIt) {
   start_bridge({.needs_first_packet = true});
   EXPECT_TRUE(received_packets_.at(0).has_rpc_request());

@@ -259,13 +259,15 @@ TEST_P(LiveKitTest, RecordThatPrecedesATrackDoesNotUnpublishIt) {
   EXPECT_THAT(track_counts, ::testing::AllOf(Not(IsEmpty()), ::testing::Each(2)));
 }
 
-TEST_P(LiveKitTest, ResumptionWithoutUsableKeysLeadsToANewConnection) {
+TEST_P(LiveKitTest, ResumptionWithoutAUsableTransportLeadsToANewConnection) {
   const Client first = connect_client({create_token("ann")});
   const livekit::AccessToken early_token = first.take_token();
   connect_transport(add_transport(), negotiate_sections(first, 1).sdp());
   livekit::AccessToken forged_token = first.take_token();
+  livekit::AccessToken repairing_token = forged_token;
+  repairing_token.state.mutable_data()->set_has_gap_blocks(true);
   (*forged_token.state.mutable_transports())[0].set_sealed_keys(forged_token.record);
-  for (const livekit::AccessToken& token : {early_token, forged_token}) {
+  for (const livekit::AccessToken& token : {early_token, repairing_token, forged_token}) {
     const Client second = connect_client(token, true);
     second.send_offer(1);
     run_for(100ms);

@@ -226,6 +226,37 @@ TEST(AssociationTest, SuccessorReportsAMessageWhoseBeginningWasAcknowledged) {
   EXPECT_TRUE(link.server->get_association().take_loss());
 }
 
+TEST(AssociationTest, GapBlocksRepairBulkDataWithoutATimeout) {
+  Link link;
+  // Opens the congestion window.
+  for (size_t step = 0; step < 60; ++step) {
+    if (step < 20) link.client.send_message(link.now, {100, kBinary, true, std::string(8000, 'x')});
+    while (link.server->receive_message(link.now)) {
+    }
+    link.run_steps(1);
+  }
+  ASSERT_TRUE(link.client.send_message(link.now, {100, kBinary, true, std::string(16'000, 'x')}));
+  link.server_packets.erase(link.server_packets.begin() + 1);
+  bool has_gap_blocks = false;
+  std::optional<ChannelMessage> message;
+  // The shortest timeout has 40 steps.
+  for (size_t step = 0; step < 35 && !message; ++step) {
+    Association& association = link.server->get_association();
+    for (const Bytes& packet : std::exchange(link.server_packets, {})) {
+      association.handle_packet(link.now, packet);
+      if (!message) message = link.server->receive_message(link.now);
+      has_gap_blocks |= association.has_gap_blocks();
+      association.handle_timeout(link.now);
+    }
+    link.now = advance_clock();
+    for (const Bytes& packet : std::exchange(link.client_packets, {}))
+      link.client.handle_packet(link.now, packet);
+  }
+  EXPECT_TRUE(message && has_gap_blocks);
+  link.run_steps(1);
+  EXPECT_FALSE(link.server->get_association().has_gap_blocks());
+}
+
 TEST(AssociationTest, SuccessorGivesUpAPeerWithoutTheAssociation) {
   Link link;
   link.loss_percent = 100;
