@@ -33,8 +33,9 @@ void BrowserIndex::add_connections(const std::string& gateway, double process_id
     }
   }
   for (const json& connection : connections) {
-    std::vector<Connection>& entries =
-        connections_[{connection.at("call_id"), connection.at("member")}];
+    auto& member =
+        *connections_.try_emplace({connection.at("call_id"), connection.at("member")}).first;
+    std::vector<Connection>& entries = member.second;
     const double started_at = now - connection.at("age_s").get<double>();
     auto entry = std::ranges::find_if(entries, [&](const Connection& known) {
       return known.gateway == gateway &&
@@ -45,6 +46,7 @@ void BrowserIndex::add_connections(const std::string& gateway, double process_id
       entry =
           entries.insert(std::ranges::upper_bound(entries, started_at, {}, &Connection::started_at),
                          {gateway, started_at});
+      gateway_members_[gateway].push_back(&member);
     }
     if (connection.at("active")) continue;
     // Earlier connections to this gateway have ended too.
@@ -57,10 +59,13 @@ void BrowserIndex::add_connections(const std::string& gateway, double process_id
 
 void BrowserIndex::remove_old_connections(double now) {
   next_removal_at_ = now + kRetentionSeconds / 10;
+  gateway_members_.clear();
   for (auto member = connections_.begin(); member != connections_.end();) {
     std::erase_if(member->second, [&](const Connection& entry) {
       return now - entry.ended_at.value_or(now) > kRetentionSeconds;
     });
+    for (const Connection& entry : member->second)
+      gateway_members_[entry.gateway].push_back(&*member);
     member = member->second.empty() ? connections_.erase(member) : std::next(member);
   }
 }
@@ -83,7 +88,10 @@ std::set<std::string> BrowserIndex::list_moved_calls(const std::string& gateway,
   };
   std::set<std::string> call_ids;
   const std::lock_guard lock(mutex_);
-  for (const auto& [member, entries] : connections_) {
+  const auto members = gateway_members_.find(gateway);
+  if (members == gateway_members_.end()) return {};
+  for (const auto* item : members->second) {
+    const auto& [member, entries] = *item;
     if (std::ranges::adjacent_find(entries, is_move) != entries.end())
       call_ids.insert(member.first);
   }

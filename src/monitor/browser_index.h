@@ -31,11 +31,15 @@ class BrowserIndex {
     std::optional<double> ended_at;
   };
 
+  // By call id and member, in the order of started_at.
+  using Connections = std::map<std::pair<std::string, uint32_t>, std::vector<Connection>>;
+
   void remove_old_connections(double now);
 
   mutable std::mutex mutex_;
-  // By call id and member, in the order of started_at.
-  std::map<std::pair<std::string, uint32_t>, std::vector<Connection>> connections_;
+  Connections connections_;
+  // By gateway: the entries of connections_ that name it, some more than once.
+  std::map<std::string, std::vector<const Connections::value_type*>> gateway_members_;
   std::map<std::string, double> process_ids_;
   double next_removal_at_ = 0;
 };

@@ -30,6 +30,16 @@ TEST(BrowserIndexTest, FindsTheGatewayThatAMemberHadAtATime) {
   EXPECT_THAT(index.list_moved_calls("second", 198), testing::IsEmpty());
 }
 
+TEST(BrowserIndexTest, ListsAMoveUntilItsFirstConnectionIsForgotten) {
+  BrowserIndex index;
+  index.add_connections("first", 1, 100, make_connections(50, false));
+  index.add_connections("second", 1, 101, make_connections(1, true));
+  index.add_connections("second", 1, 200, json::array());
+  EXPECT_THAT(index.list_moved_calls("first", 100), testing::ElementsAre("c"));
+  index.add_connections("second", 1, 500, json::array());
+  EXPECT_THAT(index.list_moved_calls("first", 100), testing::IsEmpty());
+}
+
 TEST(BrowserIndexTest, ForgetsAConnectionOnlyAfterItsEndOrItsGatewaysRestart) {
   for (const bool is_restart : {false, true}) {
     BrowserIndex index;
