@@ -83,6 +83,13 @@ bool SendStream::send_packet(TimePoint now, const rtp::SourcePacket& source,
   return false;
 }
 
+void SendStream::handle_gap(const Gap& gap) {
+  // A sender that has moved never ends its last frame, and begins with a keyframe.
+  if (gap.reason == GapReason::kInterrupted && gap.track_id == open_frame_track_id_)
+    open_frame_track_id_.reset();
+  translator_.handle_gap(gap);
+}
+
 const SendStream::Format* SendStream::select_format(const rtp::Packet* media,
                                                     const rtp::Codec& codec) {
   rtp::H264Profile profile = rtp::H264Profile::kBaseline;

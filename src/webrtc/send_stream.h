@@ -36,7 +36,7 @@ class SendStream {
 
   // Returns whether the sender should now be asked for a keyframe.
   bool send_packet(TimePoint now, const rtp::SourcePacket& source, const rtp::Codec& codec);
-  void handle_gap(const Gap& gap) { translator_.handle_gap(gap); }
+  void handle_gap(const Gap& gap);
   // Returns the loss on the link since the previous report.
   LossCount handle_reception_report(const rtp::ReceptionReport& report);
   // Retransmits a video packet or, if it cannot, drops video up to the next keyframe.
