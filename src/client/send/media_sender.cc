@@ -506,6 +506,9 @@ bool MediaSender::handle_timeout(TimePoint now) {
 
 void MediaSender::begin_frame(TimePoint now, uint8_t track_id, bool is_keyframe) {
   Track& track = tracks_[track_id];
+  // A browser starts its encoder after a move, and so has not spent this keyframe on a request.
+  if (is_keyframe && !track.keyframe_sequence && track.next_sequence >> kEpochShift != 0)
+    track.keyframe_request_time = std::min(track.keyframe_request_time, now);
   if (is_keyframe) track.keyframe_sequence = track.next_sequence;
   if (is_keyframe && !std::exchange(track.is_keyframe_requested, false)) {
     const Duration interval = now - std::exchange(track.periodic_keyframe_time, now);
