@@ -59,13 +59,23 @@ With 0.7 s and a probe of 1.2 s, seed 201583 took 2.28 s. A probe now has four r
 After 40% loss, a downlink's rate was at its minimum of 150 kbit/s, below the 200 kbit/s of the call's audio. Audio is not paced, but it is charged to the pacer, whose debt grew without a bound.
 Every probe was thus requested and none sent; a trace showed 17 packets in each, all audio. A probe now starts with a new pacer.
 
+## Video that waited although its keyframe had arrived
+
+The gaps of 0.9 to 1.04 s were first all blamed on the keyframe interval. Traces of each keyframe showed three other causes.
+
+| Cause | Fix | Own gain, ms |
+|---|---|---|
+| A sender moved in the middle of a frame, so the first packet of its keyframe counted as a part of that frame, and the keyframe was dropped. | An interruption ends the open frame. | Seeds 1004647 and 301455: 1,001 → 669 and 977 → 645 |
+| A moved browser's first keyframe comes from its encoder's start, but used up the request of those 300 ms. | It frees that request. | Seed 1014425: 1,037 → 971 |
+| After lost packets, one more frame of the old gateway was forwarded. The lab's jitter buffer waited 400 ms for the gap before it, and held back the keyframe. A real one would skip to the keyframe, so it gains less. | A loss of two or more packets stops the video at once, not only at the browser's NACK. | Seeds 408803, 202162 and 403731: 1,008 → 731, 933 → 560 and 934 → 534 |
+
 ## What is left
 
 Seeds 400,000 to 409,999 had 7 failures: three of the causes in `bug-rare-verdicts-without-drops.md`, and two of each of these.
 
 | Promise | Cause | What a fix needs |
 |---|---|---|
-| P5, video only, 1.00 to 1.04 s (seed 1014425) | Pages sample every 100 ms, so a call's members leave a silent gateway up to 100 ms apart. The first takes the keyframe, and the last waits 300 ms, because browsers ignore earlier requests. With round trips of 80 to 110 ms that exceeds 1 s. | The sender holds the request while other members of the failed gateway are still silent. It cannot tell them from muted ones yet, so that would delay most failovers by the hold. |
+| P5, video only, 1.00 to 1.04 s (seeds 1010589, 406275) | Pages sample every 100 ms, so a call's members leave a silent gateway up to 100 ms apart. The first takes the keyframe, and the last waits 300 ms, because browsers ignore earlier requests. With round trips of 80 to 110 ms that exceeds 1 s. | The sender holds the request while other members of the failed gateway are still silent. It cannot tell them from muted ones yet, so that would delay most failovers by the hold. |
 | P2, 2.3 to 3.0 s (seed 409336) | All members are on a gateway without the directory, and somebody joins through another gateway and leaves before the roster has been passed on. | A gateway that notices the loss of the directory without a pending change. See the table above for its risk. |
 
 **The rate after 20% loss toward a relay stays open.** `RandomMovesFiltersAndLossKeepOrderUniquenessAndLeaves` fails 15 of 240 seeds, which need video within 2 s. In four traces the limit was a loss test's or a

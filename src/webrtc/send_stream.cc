@@ -87,6 +87,12 @@ void SendStream::handle_gap(const Gap& gap) {
   // A sender that has moved never ends its last frame, and begins with a keyframe.
   if (gap.reason == GapReason::kInterrupted && gap.track_id == open_frame_track_id_)
     open_frame_track_id_.reset();
+  // One packet may have been a sender report. The frames after lost media cannot be decoded, and
+  // their gap would make the browser hold back the next keyframe.
+  if (is_video() && gap.reason == GapReason::kLost && gap.count > 1 &&
+      gap.track_id == translator_.get_track_id()) {
+    suspend_video(VideoState::kUpstreamLoss);
+  }
   translator_.handle_gap(gap);
 }
 

@@ -79,11 +79,12 @@ foreach(seed 892 20370 183 34121 201583 101740)
   add_test(NAME sim.gateways.seed_${seed} COMMAND listcast-sim --gateways --seed ${seed})
 endforeach()
 # The members of a call leave a gateway without relays at different times, or as its relays return.
-foreach(seed 101927 301449 202430)
+# A sender moves in the middle of a frame, after its receivers, or after lost packets.
+foreach(seed 101927 301449 202430 1004647 1014425 408803)
   add_test(NAME sim.gateways.seed_${seed} COMMAND listcast-sim --gateways --seed ${seed})
 endforeach()
 # Known issues (docs/known-issues.md).
-set(failing_seeds 1014425 409336)
+set(failing_seeds 406275 409336)
 set(failed_promises P5 P2)
 foreach(seed promise IN ZIP_LISTS failing_seeds failed_promises)
   add_test(NAME sim.gateways.seed_${seed}
