@@ -80,16 +80,6 @@ TEST_P(DataTest, ReliableMessagesSurviveLossAndARelayFailureWithoutDirectory) {
   expect_confirmations(participants_[0], 150);
 }
 
-TEST_P(DataTest, SteadyMessagesDoNotPostponeARetransmission) {
-  start_members(2);
-  for (size_t index = 0; index < 50; ++index) {
-    participants_[1].downlink.loss_ratio = index < 10 ? 1 : 0;
-    send_text(participants_[0], "text");
-    run_for(20ms);
-  }
-  EXPECT_GT(participants_[1].data_messages.size(), 40);
-}
-
 TEST_P(DataTest, MessageFollowsAJoinAtOnce) {
   start_members(1);
   Participant& sender = add_participant(1);
@@ -120,13 +110,17 @@ TEST_P(DataTest, ResumedReceiverGetsWhatItsPredecessorHasNotConfirmed) {
 
 TEST_P(DataTest, ResumedReceiverDoesNotWaitForTheSendersBackoff) {
   start_members(2);
-  participants_[1].port.is_stopped = true;
-  send_series(participants_[0], 0, 1);
-  run_for(3200ms);
-  Participant& resumed = add_participant(0);
-  resumed.core.resume(now(), participants_[1].core.export_state(), 1);
-  run_for(600ms);
-  expect_series(resumed, 1);
+  // The resumptions fall into different parts of the timeout.
+  for (size_t index = 1; index <= 4; ++index) {
+    participants_[index].port.is_stopped = true;
+    send_text(participants_[0], "text");
+    run_for(2s + index * 170ms);
+    Participant& resumed = add_participant(0);
+    resumed.core.resume(now(), participants_[index].core.export_state(), 1);
+    run_for(100ms);
+    EXPECT_THAT(resumed.data_messages, SizeIs(1));
+    run_for(500ms);
+  }
 }
 
 TEST_P(DataTest, ReceiverThatRefusesRepetitionsHasThemReported) {
@@ -250,6 +244,18 @@ TEST_P(DataTest, FullQueueRefusesMessagesAndMediaKeepsFlowing) {
   expect_confirmations(sender, count);
   EXPECT_EQ(summarize_worst(kAudio).delivery_ratio, 1);
   EXPECT_EQ(summarize_worst(kVideo).delivery_ratio, 1);
+}
+
+TEST(DataStreamTest, SteadyMessagesDoNotPostponeARetransmission) {
+  DataSender sender(0);
+  size_t repeated_count = 0;
+  for (uint64_t id = 1; id <= 25; ++id) {
+    const TimePoint now{id * 20ms};
+    sender.push_message(now, std::make_shared<OutgoingData>(OutgoingData{id, "text"}), true);
+    while (const auto frame = sender.poll_frame(now, 10ms))
+      repeated_count += frame->reliable().is_repeated() && frame->reliable().number() == 0;
+  }
+  EXPECT_GT(repeated_count, 0);
 }
 
 TEST(DataStreamTest, ReceiverConfirmsOnlyWhatItsApplicationConfirms) {
