@@ -1,6 +1,6 @@
 # Running 600 relays and 200,000 clients
 
-Current figures are in [docs/scale.md](../docs/scale.md). This is what broke on the way. Everything is
+Current figures are in [docs/scale.md](../docs/scale.md). The figures of SDK clients on separate machines, from releases 0.2.0 to 0.4.0, are in that page as of release 0.5.0. This is what broke on the way. Everything is
 measured on virtual machines, one run each. Every failure had the same form: lateness causes control
 traffic, and control traffic causes lateness.
 
