@@ -281,8 +281,9 @@ class Server::Implementation {
     const auto accepted_handler = std::make_shared<WebSocketHandler>();
     const DeferredHandler ask_handler = [&](const HttpRequest& request, const Responder& respond) {
       handler(request, [accepted_handler, respond](auto decision) {
-        if (decision.index() == 1) *accepted_handler = std::get<1>(std::move(decision));
-        respond(decision.index() == 1 ? HttpResponse{kUpgradeStatus} : std::get<0>(decision));
+        if (decision.index() == 0) return respond(std::get<0>(std::move(decision)));
+        *accepted_handler = std::get<1>(std::move(decision));
+        respond(HttpResponse{kUpgradeStatus});
       });
     };
     const auto deadline = std::chrono::steady_clock::now() + options_.request_timeout;

@@ -95,7 +95,7 @@ void GatewayProcess::destroy_core() {
   core_.reset();
 }
 
-void GatewayProcess::start_drain(std::function<void()> handle_exit) {
+void GatewayProcess::start_drain(const std::function<void()>& handle_exit) {
   core_->start_drain(read_clock());
   update_timer();
   poll_drain(read_clock() + config_->topology->get_config().relay.drain_timeout, handle_exit);

@@ -18,7 +18,7 @@ class GatewayProcess final : public Process, public WebSocketServer, private gat
   // What GET /v1/verdicts would return. Only while it runs.
   std::vector<telemetry::PublishedVerdict> list_verdicts() const;
   // As SIGTERM does. Calls `handle_exit` once it has no session, or at the drain's timeout.
-  void start_drain(std::function<void()> handle_exit);
+  void start_drain(const std::function<void()>& handle_exit);
   void receive_datagram(Datagram datagram) override;
   void receive_event(const std::shared_ptr<WebSocketChannel>& channel,
                      browser::WebSocketEvent event) override;
