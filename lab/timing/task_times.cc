@@ -102,6 +102,7 @@ class TaskCollector {
   // Until the nearest majority of the replicas has answered.
   int64_t get_majority_round_trip_ns(size_t site) const {
     std::vector<int64_t> times;
+    times.reserve(scenario_.replica_sites.size());
     for (const size_t replica_site : scenario_.replica_sites)
       times.push_back(get_round_trip_ns(site, replica_site));
     std::ranges::sort(times);

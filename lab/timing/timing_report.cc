@@ -108,6 +108,7 @@ std::string format_last_machines(const Scenario& scenario, const Rows& rows,
     const Interval time{row.total.first_start_ns, row.total.last_end_ns};
     const size_t machine = row.finishes.back().second;
     std::vector<double> counts;
+    counts.reserve(row.task_counts.size());
     for (const auto& [other, count] : row.task_counts) counts.push_back(count);
     const auto node = node_machines.find(row.total.last_node);
     text += fmt::format(
