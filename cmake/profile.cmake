@@ -1,5 +1,5 @@
-# Profile-guided and link-time optimization of the data path in the program `listcast`. It saves about
-# 4% of a relay's CPU time (journal/relay-cache-misses.md). `make build` and `make package` turn it
+# Profile-guided and link-time optimization of the data path in the program `listcast`. It saves 1 to
+# 5% of a relay's CPU time (journal/relay-cache-misses.md). `make build` and `make package` turn it
 # on. It is off otherwise, because the data path is then compiled three times.
 option(LISTCAST_PROFILE_GUIDED "Optimize the relay with the profile of a training run" OFF)
 
