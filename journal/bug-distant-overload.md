@@ -1,4 +1,4 @@
-# Open: the only relay of a distant site sheds a video for over 1 s
+# The only relay of a distant site sheds a video for over 1 s
 
 **Found by** `scenario.independent.degraded-relays` at `67c7a71d`, which only shifted its timing: a gap of 1,338 ms. Six other runs at `9affd803` had at most 338 ms there.
 `scenario.relays.full-site` had a gap of 1,007 ms after the same commit, also of a video that an overloaded relay shed. Both passed again after later commits, by timing.
@@ -12,6 +12,6 @@
 | The client's probe of that relay | 0.33 s |
 | The new locators reach the sender, and its video returns | 0.57 s |
 
-**Not tried.** Dropping one of the two waits leaves over 1 s. Dropping both would move calls to a relay that has neither room nor answered.
+**Fix.** The relay waits for no distant answer, moves enough calls in one wave, and serves its backlog in order meanwhile ([nearly-full-site.md](nearly-full-site.md)).
 
-**Test.** `scenario.relays.distant-overload` is expected to fail. It overloads such a relay from the start, and 4 of 6 seeds have a gap of 1.2 to 2.1 s, so it tries up to ten.
+**Test.** `scenario.relays.distant-overload` overloads such a relay from the start, in ten seeds.

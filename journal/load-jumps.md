@@ -19,7 +19,27 @@ The delay of the first backlog remains. With 1,840 participants on eight cores t
 Splitting at 88% and merging at 72%, instead of 75% and 60%, gave 292 and 290 participants per core of the reference workload, against 289 and 287. One percent does not pay for the lost
 room for keyframes, so the thresholds stay. The guess had been 20%.
 
-## One of six relays fails at 80% (open)
+## Threads that exchange slots
+
+A trace of that jump on Zen 3 showed two more faults. A burst enters the video queue at one instant, so the queue's delay grows by a second per second, and the measured demand is 16. Once all threads were in use, that number still
+set their loads, so they moved slots in nearly every report, with both locked. The demand now only decides how many threads to start. And after a second, the first pass for huge pages coincided with a stall of about 300 ms; page faults wait for
+such a pass, so it now ends after 10 ms of CPU time.
+
+@JUMP@
+
+## Memory
+
+Starting threads by demand raised the largest relay of the reference workload from 83 to 114 MiB, without its failure. With at most two threads it had 69 MiB. A thread that has merged again keeps its malloc arena, and kept up to 8,192
+payloads of each size.
+
+| Three runs each, on a disturbed host | MiB |
+|---|---|
+| At most 1,024 pooled payloads of a size | 75, 88, 114 |
+| And two malloc arenas for all threads | 78, 73, 78 |
+
+## One of six relays fails at 80%
+
+These are the first attempts. [nearly-full-site.md](nearly-full-site.md) has the solution.
 
 `scenarios/relays/failure-at-80-percent.json` has one site, so its five other relays need 96% each. A relay accepts calls only up to 85%, so one that the failover has overloaded cannot pass any on, and
 sheds video. Audio resumes within 0.25 s.

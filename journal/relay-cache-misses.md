@@ -14,10 +14,11 @@ Differences below 1.5% are noise.
 | For a new payload: no prefetch; `prefetchw`; `rep movsb` | 0.988; 0.995; 0.968 | | No |
 | 128 datagrams per `recvmmsg` and 64 runs per stage | 1.000 | 0.993 | No |
 | LTO of the data path | 1.000 | | No |
-| PGO and LTO | 1.05 | 1.035 | As `make optimized` |
+| PGO and LTO | 1.05 | 1.035 | In `make build` and `make package` |
 
-PGO needs two builds and a training run, so ordinary builds do not use it, and no profile is committed. The table's profile came from a run behind veth. `make optimized` trains on
-loopback, which needs no privilege. On a noisy EPYC host its program carried 300 and 278 participants per core of the reference workload, beside 278 without it.
+The table's profile came from a run behind veth. It needed a separate target, which users would not run, so the build now trains by itself: `bench/training` runs three relays and 132 clients on simulated
+time for a second, which needs no network and gives every build the same profile. Paired on Zen 5, four rounds each, that gains 1.006 on loopback and 1.017 behind veth. The own code's share stays at 21%: what the compiler
+inlines were waits for memory.
 
 A relay that never starts to hold packets, on a host that is over 84% busy, runs one round per 8 ms and used 10 to 16% less CPU in such pairs. That spoiled several
 comparisons, until the load per relay was raised. As a policy it was not tried: a round of 8 ms plus its own duration exceeds the delay limit. Two ticks instead of three gave 291 and 283
