@@ -31,8 +31,10 @@ foreach(seed 6008352 6013214 6030894 7005576 7023803 7031182 7060523 7096146)
 endforeach()
 # A reordered datagram is reported as missing together with those of an old partition.
 add_test(NAME sim.seed_16010165 COMMAND listcast-sim --seed 16010165)
+# A disturbance multiplied the relays' traffic by five.
+add_test(NAME sim.seed_13021892 COMMAND listcast-sim --seed 13021892)
 # Known issues (docs/known-issues.md).
-set(failing_seeds 16009302 12002604 13007342 13021546 13021892 13001913)
+set(failing_seeds 16009302 12002604 13007342 13021546 22002537 13001913)
 set(failed_promises C5 C5 Q5 Q5 Q5 P2)
 foreach(seed promise IN ZIP_LISTS failing_seeds failed_promises)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed} --expect-failure ${promise})
