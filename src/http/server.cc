@@ -283,7 +283,7 @@ class Server::Implementation {
       handler(request, [accepted_handler, respond](auto decision) {
         if (decision.index() == 0) return respond(std::get<0>(std::move(decision)));
         *accepted_handler = std::get<1>(std::move(decision));
-        respond(HttpResponse{kUpgradeStatus});
+        return respond(HttpResponse{kUpgradeStatus});
       });
     };
     const auto deadline = std::chrono::steady_clock::now() + options_.request_timeout;
