@@ -146,8 +146,8 @@ void GatewayConnection::handle_packet(const ReceivedPacket& packet) {
 }
 
 void GatewayConnection::handle_tick() {
-  const auto [has_received, has_sent] = media.take_activity();
-  liveness.add_sample(tick_time_, has_received, has_sent);
+  const auto [has_received, has_sent, has_sent_media] = media.take_activity();
+  liveness.add_sample(tick_time_, has_received, has_sent, has_sent_media);
   if (negotiation_ == Negotiation::kPending && tick_time_ - offer_time_ >= kAnswerTimeout) {
     stop_unused_receivers();
   }

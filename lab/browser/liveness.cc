@@ -13,6 +13,8 @@ constexpr Duration kHandshakeTimeout = 2s;
 constexpr size_t kMaxUnheardTickCount = 5;
 constexpr size_t kDoubtTickCount = 2;
 constexpr Duration kStallTimeout = 175ms;
+constexpr Duration kMediaWindow = 500ms;
+constexpr Duration kSilentPageStallTimeout = 3s;
 constexpr Duration kMinAnswerAge = 175ms;
 constexpr Duration kQuietDelay = 10s;
 constexpr int kMinAnswerCount = 2;
@@ -24,7 +26,8 @@ constexpr Duration kMaxMoveDelay = 30s;
 
 }  // namespace
 
-void Liveness::add_sample(TimePoint now, bool has_received, bool has_sent) {
+void Liveness::add_sample(TimePoint now, bool has_received, bool has_sent, bool has_sent_media) {
+  if (has_sent_media) media_send_times_ = {media_send_times_[1], media_send_times_[2], now};
   if (has_received) media_time = now;
   if (has_sent) send_times_.push_back(now);
   if (send_times_.size() > kMaxUnheardTickCount) send_times_.pop_front();
@@ -47,7 +50,9 @@ size_t Liveness::count_unheard_ticks() const {
 }
 
 bool Liveness::is_unheard(TimePoint now) const {
-  return uplink_doubt_time != kNever && now - message_time >= kStallTimeout &&
+  const Duration timeout =
+      now - media_send_times_.front() < kMediaWindow ? kStallTimeout : kSilentPageStallTimeout;
+  return uplink_doubt_time != kNever && now - message_time >= timeout &&
          count_unheard_ticks() == kMaxUnheardTickCount;
 }
 

@@ -2,6 +2,7 @@
 // session's ticks.
 #pragma once
 
+#include <array>
 #include <deque>
 #include <optional>
 #include <string>
@@ -15,7 +16,7 @@ class Liveness {
  public:
   explicit Liveness(TimePoint now) : start_time(now), media_time(now), message_time(now) {}
 
-  void add_sample(TimePoint now, bool has_received, bool has_sent);
+  void add_sample(TimePoint now, bool has_received, bool has_sent, bool has_sent_media);
   void add_health_report(TimePoint now, const std::string& new_health);
   // The gateway has received no datagram for `silence`.
   void add_heartbeat(TimePoint now, Duration silence);
@@ -47,6 +48,8 @@ class Liveness {
   size_t count_unheard_ticks() const;
 
   std::deque<TimePoint> send_times_;
+  // The latest ticks with sent media, the oldest first.
+  std::array<TimePoint, 3> media_send_times_{};
   // When the gateway last received a datagram, by its latest heartbeat.
   TimePoint heard_time_;
   TimePoint quiet_time_;

@@ -76,7 +76,7 @@ PeerConnection::PeerConnection(DatagramSink& sink, MediaListener& listener, Rand
       transport_(
           get_dtls_context(),
           [this](ByteView batch, size_t datagram_size) {
-            activity_.second = true;
+            activity_.has_sent = true;
             sink_.send_datagram_batch(server_address_.value(), batch, datagram_size);
           },
           counters_, webrtc::DtlsRole::kClient),
@@ -201,6 +201,7 @@ bool PeerConnection::send_media(TimePoint now, const MediaPacket& media) {
 }
 
 void PeerConnection::send_packet(rtp::Packet packet, bool is_video) {
+  activity_.has_sent_media = true;
   const auto sequence = std::bit_cast<std::array<uint8_t, 2>>(htobe16(++transport_sequence_));
   rtp::ExtensionWriter extension;
   extension.add_element(extension_ids_.transport_sequence, sequence);
@@ -228,7 +229,7 @@ void PeerConnection::handle_datagram(TimePoint now, TimePoint arrival_time,
                                      const SocketAddress& source, ByteView datagram) {
   if (source != server_address_ || datagram.empty()) return;
   if (webrtc::is_stun(datagram)) return handle_stun(now, source, datagram);
-  activity_.first = true;
+  activity_.has_received = true;
   webrtc::SrtpTransport::InboundBuffer buffer;
   const ByteView plaintext = transport_.handle_datagram(datagram, server_fingerprint_, buffer);
   if (const auto content = rtp::parse_rtcp(plaintext)) {

@@ -33,6 +33,12 @@ class MediaListener {
 // every server.
 class PeerConnection {
  public:
+  struct Activity {
+    bool has_received = false;
+    bool has_sent = false;
+    bool has_sent_media = false;
+  };
+
   // The mids of the streams that it sends, indexed by is_video.
   static constexpr std::array<const char*, 2> kSendMids{"0", "1"};
   // Those of its offers.
@@ -60,7 +66,7 @@ class PeerConnection {
 
   bool is_connected() const { return transport_.is_connected(); }
   // Returns whether anything but ICE checks has arrived, and has left, since the previous call.
-  std::pair<bool, bool> take_activity() { return std::exchange(activity_, {}); }
+  Activity take_activity() { return std::exchange(activity_, {}); }
 
   // False without a connection, and for the video before its first keyframe.
   bool can_send(bool is_video, bool starts_keyframe) const {
@@ -103,7 +109,7 @@ class PeerConnection {
   webrtc::Counters counters_;
   webrtc::SecureTransport transport_;
   uint64_t description_version_ = 0;
-  std::pair<bool, bool> activity_;
+  Activity activity_;
 
   // Absent before the server's first description.
   std::optional<SocketAddress> server_address_;

@@ -162,8 +162,8 @@ export class GatewayConnection {
   }
 
   private async readSample(): Promise<void> {
-    const { hasReceived, hasSent, uplinkEstimate } = await this.media.readActivity();
-    this.liveness.addSample(this.host.getTimeMs(), hasReceived, hasSent);
+    const { hasReceived, hasSent, hasSentMedia, uplinkEstimate } = await this.media.readActivity();
+    this.liveness.addSample(this.host.getTimeMs(), hasReceived, hasSent, hasSentMedia);
     if (this.isActive && this.negotiation === "stable")
       this.catchFailure(this.probeUplink(uplinkEstimate));
   }

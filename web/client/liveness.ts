@@ -14,6 +14,11 @@ const MAX_UNHEARD_TICK_COUNT = 5;
 const DOUBT_TICK_COUNT = 2;
 // Two ticks without a heartbeat.
 const STALL_TIMEOUT_MS = 175;
+// Without media in so many ticks of the window, a page sends so little that random loss can cause
+// the doubt, and nobody misses it meanwhile.
+const MIN_MEDIA_TICK_COUNT = 3;
+const MEDIA_WINDOW_MS = 500;
+const SILENT_PAGE_STALL_TIMEOUT_MS = 3000;
 // After a doubt, heartbeats stay frequent for this long. A lossy link thus keeps them.
 const QUIET_DELAY_MS = 10_000;
 // One datagram can be left over from before a stall of the home link.
@@ -36,6 +41,7 @@ export class Liveness {
   healthStartTimeMs = 0;
   healthReportTimeMs = -Infinity;
   private readonly sendTimesMs: number[] = [];
+  private mediaSendTimesMs: number[] = [];
   // When the gateway last received a datagram, by its latest heartbeat.
   private heardTimeMs = 0;
   private quietTimeMs = 0;
@@ -44,7 +50,8 @@ export class Liveness {
     this.mediaTimeMs = this.messageTimeMs = startTimeMs;
   }
 
-  addSample(nowMs: number, hasReceived: boolean, hasSent: boolean): void {
+  addSample(nowMs: number, hasReceived: boolean, hasSent: boolean, hasSentMedia = false): void {
+    if (hasSentMedia) this.mediaSendTimesMs = [...this.mediaSendTimesMs, nowMs].slice(-MIN_MEDIA_TICK_COUNT);
     if (hasReceived) this.mediaTimeMs = nowMs;
     if (hasSent && this.sendTimesMs.push(nowMs) > MAX_UNHEARD_TICK_COUNT) this.sendTimesMs.shift();
   }
@@ -69,9 +76,12 @@ export class Liveness {
    * and have then stalled for lack of acknowledgements.
    */
   isUnheard(nowMs: number): boolean {
+    const mediaTimesMs = this.mediaSendTimesMs.filter((timeMs) => nowMs - timeMs < MEDIA_WINDOW_MS);
+    const timeoutMs =
+      mediaTimesMs.length === MIN_MEDIA_TICK_COUNT ? STALL_TIMEOUT_MS : SILENT_PAGE_STALL_TIMEOUT_MS;
     return (
       this.uplinkDoubtTimeMs !== undefined &&
-      nowMs - this.messageTimeMs >= STALL_TIMEOUT_MS &&
+      nowMs - this.messageTimeMs >= timeoutMs &&
       this.countUnheardTicks() === MAX_UNHEARD_TICK_COUNT
     );
   }

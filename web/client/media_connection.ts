@@ -283,9 +283,10 @@ export class MediaConnection {
   async readActivity(): Promise<{
     hasReceived: boolean;
     hasSent: boolean;
+    hasSentMedia: boolean;
     uplinkEstimate: number;
   }> {
-    const activity = { hasReceived: false, hasSent: false, uplinkEstimate: Infinity };
+    const activity = { hasReceived: false, hasSent: false, hasSentMedia: false, uplinkEstimate: Infinity };
     const previousCounts = this.byteCounts;
     this.byteCounts = new Map();
     // It rejects if the connection closes meanwhile.
@@ -299,7 +300,9 @@ export class MediaConnection {
       if (entry.type !== "candidate-pair" && entry.type !== "outbound-rtp") return;
       const counts = { received: entry.bytesReceived ?? 0, sent: entry.bytesSent ?? 0 };
       activity.hasReceived ||= counts.received > (previousCounts.get(entry.id)?.received ?? 0);
-      activity.hasSent ||= counts.sent > (previousCounts.get(entry.id)?.sent ?? 0);
+      const hasSent = counts.sent > (previousCounts.get(entry.id)?.sent ?? 0);
+      activity.hasSent ||= hasSent;
+      activity.hasSentMedia ||= hasSent && entry.type === "outbound-rtp";
       activity.uplinkEstimate = entry.availableOutgoingBitrate ?? activity.uplinkEstimate;
       this.byteCounts.set(entry.id, counts);
     });

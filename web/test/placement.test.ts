@@ -1,6 +1,7 @@
 // Which gateways a room uses: the call's own, on two machines, also behind one URL.
 import { deepEqual } from "node:assert/strict";
 import { test } from "node:test";
+import { Liveness } from "../client/liveness.js";
 import { FakeService } from "./fake_service.js";
 
 function listStandbyNames(service: FakeService): string[] {
@@ -123,6 +124,21 @@ test("the room leaves a gateway without relays at once, and a slow one every 10 
       service.getGateway(name).health = "good";
     }
     deepEqual(service.room.gateway, expectedName);
+  }
+});
+
+test("stalled heartbeats prove a cut uplink at once only while the page sends media", () => {
+  for (const [hasSentMedia, expectedTimeMs] of [
+    [true, 500],
+    [false, 3200],
+  ] as const) {
+    const liveness = new Liveness(0);
+    let nowMs = 0;
+    while (!liveness.isUnheard(nowMs) && nowMs < 5000) {
+      liveness.addSample((nowMs += 100), true, true, hasSentMedia);
+      if (nowMs <= 200) liveness.addHeartbeat((liveness.messageTimeMs = nowMs), nowMs);
+    }
+    deepEqual(nowMs, expectedTimeMs);
   }
 });
 
