@@ -85,4 +85,10 @@ thread only queues packets. Without usrsctp's heartbeats, an idle association ha
 ## Cost
 
 A first comparison showed 4.3 to 4.6% of a core for LiveKit's client against 3.6 to 3.9% for ours. Ours had received half the packets, because it declines video without an element.
-With equal traffic (20,200 to 21,100 packets in 15 s), three runs gave 4.58, 4.71 and 4.76% against 4.64, 4.86 and 4.95%.
+With equal traffic (20,200 to 21,100 packets in 15 s), three runs gave 4.58, 4.71 and 4.76% against 4.64, 4.86 and 4.95%. With continued transports, on a busier machine, six gave
+6.70, 6.85, 7.79, 7.87, 7.35 and 7.12% against 6.46, 6.53, 7.00, 7.73, 7.35 and 7.05%.
+
+## Egress with thumbnails
+
+At 20 frames per second, release 0.5.0's browsers lacked CPU time, and five members received 3,667 kbit/s each, against 2,149 with our client and 2,442 with LiveKit's. At 10 they reached their bit rates: 6,363, 2,058 and 2,325.
+With eight members the release was limited again, to 7,806 and 4,959. The large tile sets the floor: 1.5 Mbit/s for our client and 1.7 for LiveKit's, so calls of four or fewer cannot reach a third.

@@ -142,7 +142,10 @@ KEEP_RESOLUTION_SCRIPT = """
     const senders = connections.flatMap((each) => each.getSenders());
     for (const sender of senders.filter(({ track }) => track?.kind === "video")) {
         const degradationPreference = "maintain-resolution";
-        await sender.setParameters({ ...sender.getParameters(), degradationPreference });
+        const setPreference = () =>
+            sender.setParameters({ ...sender.getParameters(), degradationPreference });
+        // The SDK may be setting parameters too.
+        await setPreference().catch(setPreference).catch(setPreference);
     }"""
 SUM_STATISTIC_SCRIPT = """
     const reports = await Promise.all(connections.map((each) => each.getStats()));
