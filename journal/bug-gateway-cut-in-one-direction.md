@@ -20,7 +20,8 @@ Without the round trip, seed 301702 got no heartbeat with two unheard ticks, so 
 The page asks both gateways, and waits 175 ms after the standby's answer. After an outage of the home uplink, the request to the active one carries the acknowledgements that restart its heartbeats.
 
 **A false move, found by an independent tester.** At 10% loss, a muted page moved in 4 of 48 periods of 12 s. It sends one datagram per tick or fewer, so one or two losses caused the doubt, and one lost TCP segment the stall.
-The short timeout now needs media in three of the last five ticks. Other pages wait for 3 s, and move at once if they begin to speak.
+The short timeout now needs media in three of the last five ticks. Any RTP counted at first, and one move in 24 periods remained, since a muted microphone sends pairs of
+tiny packets. A tick now needs 100 bytes. Other pages wait for 3 s, and move at once if they begin to speak.
 
 **Left.** Behind a proxy that terminates TCP, a gateway that loses only incoming UDP is left by the slower path.
 

@@ -5,6 +5,8 @@ import { LIMITS } from "./protocol.js";
 import type { BrowserMessage } from "./protocol.js";
 import type { RemoteTrack } from "./remote_participant.js";
 
+// In one tick, speech has about 400 bytes or more, and a muted or silent microphone at most 35.
+const MIN_MEDIA_SAMPLE_BYTES = 100;
 /** Keeps an offer within the gateway's limits, whatever the other members publish. */
 export const MAX_RECEIVERS_PER_KIND = 24;
 
@@ -300,9 +302,9 @@ export class MediaConnection {
       if (entry.type !== "candidate-pair" && entry.type !== "outbound-rtp") return;
       const counts = { received: entry.bytesReceived ?? 0, sent: entry.bytesSent ?? 0 };
       activity.hasReceived ||= counts.received > (previousCounts.get(entry.id)?.received ?? 0);
-      const hasSent = counts.sent > (previousCounts.get(entry.id)?.sent ?? 0);
-      activity.hasSent ||= hasSent;
-      activity.hasSentMedia ||= hasSent && entry.type === "outbound-rtp";
+      const sentSize = counts.sent - (previousCounts.get(entry.id)?.sent ?? 0);
+      activity.hasSent ||= sentSize > 0;
+      activity.hasSentMedia ||= entry.type === "outbound-rtp" && sentSize >= MIN_MEDIA_SAMPLE_BYTES;
       activity.uplinkEstimate = entry.availableOutgoingBitrate ?? activity.uplinkEstimate;
       this.byteCounts.set(entry.id, counts);
     });
