@@ -38,6 +38,7 @@ class Sockets {
   // selects a free port. Throws std::system_error.
   virtual OpenSocket open_socket(const SocketAddress& address, uint32_t tag) = 0;
   // Calls `handle_datagram` for waiting datagrams. Returns false if it left some unread.
+  // `handle_datagram` may call open_socket.
   virtual bool poll_sockets(const Handler& handle_datagram) = 0;
   // Sends each datagram from its descriptor and source address, and counts it in `statistics`.
   virtual void send_datagrams(std::span<Datagram* const> datagrams,

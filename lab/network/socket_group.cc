@@ -84,7 +84,8 @@ OpenSocket SocketGroup::open_socket(const SocketAddress& address, uint32_t tag) 
 bool SocketGroup::poll_sockets(const Handler& handle_datagram) {
   bool is_drained = true;
   if (registered_count_ == 0) {
-    for (const Socket& socket : sockets_) is_drained &= read_socket(socket, handle_datagram);
+    for (size_t i = 0, count = sockets_.size(); i < count; ++i)
+      is_drained &= read_socket(sockets_[i], handle_datagram);
     return is_drained;
   }
   std::array<epoll_event, 256> events;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <vector>
+#include <deque>
 
 #include "io/udp_socket.h"
 #include "lab/network/platform.h"
@@ -32,7 +32,8 @@ class SocketGroup final : public Sockets {
   bool read_socket(const Socket& socket, const Handler& handle_datagram);
 
   bool uses_gro_;
-  std::vector<Socket> sockets_;
+  // A handler may open sockets, which must not move the one that is being read.
+  std::deque<Socket> sockets_;
   io::FileDescriptor epoll_;
   // How many of sockets_ are registered with epoll_.
   size_t registered_count_ = 0;
