@@ -42,5 +42,14 @@ Real processes on one machine that was busy with other work (load average about 
 | 100 more relays register at once: all serve | 14.3 s |
 | The same: all 221 nodes have the last revision | 29.7 s |
 
-Doubling and halving a loaded site loses no packet of SDK clients (`test_fleet_changes.py`). A browser loses 2 to 9 packets per flow when its gateway drains.
+Doubling and halving a loaded site loses no packet of SDK clients (`test_fleet_changes.py`). Browsers have a [handover](lossless-gateway-moves.md).
 1,000 nodes were not run.
+
+An operator's drill with faults found two bugs, both now tested there. A node that a revision removed kept running outside the cluster, and now drains. And two nodes could register
+under one name at the same time.
+
+The deployment's commands were run as [the page](../docs/operations.md#deploy) prints them, on 17 hosts: network namespaces with minimal Debian 12 file systems and the built package. A script stood in for `systemctl`, and ran
+each unit's `ExecStart` as its user. Three sites with 16 nodes took six steps and one per host, and the page needed no correction.
+
+With a gateway's core shared with two busy loops, `listcast status`, the metrics and `/v1/capacity` with its history showed 88 to 99%. A Prometheus 2.42 with the shipped rules fired `ListcastGatewayOverloaded`
+and `ListcastSiteNearCapacity` within 90 s.

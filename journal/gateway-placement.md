@@ -50,8 +50,12 @@ full gateway, and waits up to 10 s for a pause in speech. No seed of 82 failed t
 | The same | Real processes at nice -5 on a busy machine; invalid, as the lab was 5 ms late | Every check passes. The longest gap is 922 ms. |
 | The same | At normal priority; the lab was 7 ms late | Seven checks fail, mostly in one large call, with gaps of up to 2.8 s. |
 | The same at full size | Real processes on a saturated machine; the lab was over 100 ms late | No information about the product's timing |
+| `machine-loss-at-peak.json`, unchanged | Real processes on a quiet 32-core machine, valid; before [the later changes](move-storms.md) | The longest gaps are 1,000.45 ms, which fails, 989 and 957 ms. |
+| The same | After them, seeds 1 to 3 | Every check passes. The longest gaps are 866, 938 and 899 ms. |
+| `join-burst-webrtc.json`, unchanged | The same machine, seeds 1 and 3 | Every check passes. First media takes 670 and 709 ms at p99. |
+| The same | Seed 2 | The lab aborted at its start: its socket list had moved while it read from it, which is fixed. An earlier build passed this seed without pinning. |
 
-Neither scenario has had a valid run on real processes. Behind a round-robin balancer, Chromium's audio stops for 0.14 to 0.28 s in a drain, and for 0.40 to 0.54 s
+Behind a round-robin balancer, Chromium's audio stops for 0.14 to 0.28 s in a drain, and for 0.40 to 0.54 s
 at a paused gateway (four runs). A page of release 0.5.0 joins, and leaves a draining or paused gateway.
 
 ## Mistakes

@@ -42,7 +42,15 @@ It now closes those, and without an echo the new gateway discards the audio that
 
 ## Results
 
-RESULTS
+| Run | Result |
+|---|---|
+| Simulated, `--profile drains`, seeds 1001 to 1600 | No packet is lost. A seed's longest gap is 89 ms at the median, and 395 ms at most. |
+| Simulated, `--profile faulty_drains`, seeds 1001 to 1500 | No check fails. An earlier build blamed a healthy hop in seed 348, which was not traced. |
+| Simulated, `halve-site-webrtc.json`, seeds 1 to 3 | No packet is lost. |
+| **The same on real processes**, a quiet 32-core machine, valid runs | **The goal is missed.** 97, 9 and 2 packets per million are lost. The worst flows are videos, and miss 132, 27 and 7 packets. The longest gaps are 390, 147 and 140 ms. Nothing is repeated or reordered. |
+
+That loss was not traced. The worst flows lose frames while the moves are under way. A surviving gateway that sheds video under the burst of keyframes would fit, because simulated time has no CPU cost.
+A real run with 9 of the 44 calls lost nothing.
 
 `test_browser_handover.py` numbers the encoded frames of two Chromium pages across connections. It passed four runs of four, and failed on the commit before.
 

@@ -23,6 +23,11 @@ The second rule delayed a page whose next gateway lost its relays 3 s after the 
 
 The level resets after 4 s without a fault, and falls by one every 20 s, so a page can still escape to a healthy gateway. A real failure during such a period costs up to 2 s more.
 
+## A flood of joins
+
+A report said that a quarter of a full gateway's videos stopped for 1 to 4 s while it refused 300 joins per second. `join-flood-webrtc.json` on a quiet 32-core machine, seeds 1 and 2, now gives the running calls
+every packet, and gaps of at most 48 ms in audio and 54 ms in video. Joins and video shedding also changed in between, so the gain cannot be assigned to one change.
+
 ## Other changes
 
 | Change | Gain |

@@ -74,3 +74,16 @@ with 19 browser joins per second (one directory node, two relays, two gateways, 
 
 The directory keeps ended calls until its purge, which runs every 10 minutes, so it levels off after about 20. The gateway's last step coincided with
 a rise of the machine's load. The monitor's rise did not occur, and nothing was changed. The report's calls had video, and these had audio only.
+
+A run of 32 minutes at the same rate, with a permanent loss of 8% between the two sites, did show it:
+
+| Minute | 1 | 10 | 20 | 26 | 32 |
+|---|---|---|---|---|---|
+| Directory node, MiB | 38 | 63 | 70 | 70 | 70 |
+| Monitor, MiB | 36 | 56 | 74 | 83 | 91 |
+| Monitor, % of a core | 1.2 | 5.9 | 9.5 | 10.1 | 11.0 |
+| A gateway, MiB | 48 | 62 | 64 | 68 | 65 |
+| A relay, MiB | 33 | 35 | 33 | 33 | 33 |
+
+A verdict that never ends lists every call that has crossed its hop, and each poll parses and stores the whole list. Writing the history took 45% of the monitor's time. The list ends at 8,192 calls, which
+should bound the monitor, but this run ended before its memory levelled off. Nothing was changed: dropping ended calls at the node would make a row of the history, which unites all reports, unbounded instead.
