@@ -21,7 +21,7 @@ The page asks both gateways, and waits 175 ms after the standby's answer. After 
 
 **A false move, found by an independent tester.** At 10% loss, a muted page moved in 4 of 48 periods of 12 s. It sends one datagram per tick or fewer, so one or two losses caused the doubt, and one lost TCP segment the stall.
 The short timeout now needs media in three of the last five ticks. Any RTP counted at first, and one move in 24 periods remained, since a muted microphone sends pairs of
-tiny packets. A tick now needs 100 bytes. Other pages wait for 3 s, and move at once if they begin to speak.
+tiny packets. A tick now needs 100 bytes, and 24 periods had no move. Other pages wait for 3 s, and move at once if they begin to speak.
 
 **Left.** Behind a proxy that terminates TCP, a gateway that loses only incoming UDP is left by the slower path.
 
