@@ -21,7 +21,7 @@ The second rule delayed a page whose next gateway lost its relays 3 s after the 
 | A timeout from the measured stalls of both connections | A page closes the connection that it leaves, and so never sees that stall end. |
 | A token bucket of moves | Any rate that serves failures 5 s apart is the storm's own rate. |
 
-The level resets after 4 s without a fault, and falls by one every 20 s, so a page can still escape to a healthy gateway. A real failure during such a period costs up to 2 s more.
+The level resets after 4 s without a fault, and falls by one every 20 s, so a page can still escape to a healthy gateway. A real failure during such a period costs up to 2 s more. That is a regression: in `stability/failure-between-stalls.json`, the gap rose from 0.46 to 2.46 s.
 
 ## A flood of joins
 
