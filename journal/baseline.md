@@ -13,7 +13,7 @@ carried real calls but failed the reference workload in three of three runs (del
 
 ## WebRTC baseline
 
-Commit `b4eee4226ebb`, on a 32-vCPU AMD EPYC VM that ran nothing else. Calls of six, variable frames, packets 1 ms apart.
+Commit `b4eee4226ebb`, on a 32-vCPU AMD EPYC VM that ran nothing else. Calls of six, [constant frames](bug-benchmark-constant-frames.md), packets 1 ms apart.
 `a628e5314b8b` has the same instruments and the gateway from before its overload fixes. Three runs of each, in turn.
 
 | Measure | `listcast-bench` arguments | `b4eee4226ebb` | `a628e5314b8b` |

@@ -8,4 +8,4 @@
 **Fix.** The program asks the option whether it was given. Each result now states `variable_frames`, and the end-to-end test checks it.
 
 **Effect.** Constant frames were the harder case for the gateway, since each remainder ended a batch: 376 against 241 sends per browser and second, and 1,150 against about 1,100 packets. The baseline was
-measured again with the flag.
+[measured again](gateway-capacity.md#capacity) with the flag only across gateways.

@@ -34,7 +34,7 @@ the sessions that they wake send before the next call's turn. The median delay f
 
 | Change | Reason | Measured |
 |---|---|---|
-| No hold below 5% utilization, and all of it from 12% | A real browser adds the hold's spread to its jitter buffer. An idle thread gains nothing for that. | Measured with real browsers |
+| No hold below 5% utilization, and all of it from 12% | A real browser adds the hold's spread to its jitter buffer. An idle thread gains nothing for that. | [Real browsers](gateway-capacity.md#real-browsers) |
 | 6 ms instead of 4 | Fewer passes | 7 ms against 4, paired on one core: 0.925 and 0.914 of the CPU time. 7 ms left no room for the wait for a turn. |
 | Down to 3 ms while turns are late, so that the hold and the lateness of 98% of the turns sum to 9 ms | On a host with other work, a fixed 6 ms missed the p99 limit from 82 browsers, at 57% utilization. | p99 in four simultaneous pairs: 8.7, 8.0, 8.3 and 10.7 ms against 8.7, 9.9, 8.7 and 18.4. CPU time: 1.07, 1.12, 1.02 and 1.00. |
 | The browsers' socket is also read between two calls' turns | A datagram that arrived just after a round's read waited for the rest of that round, and for its turn in the next. | p99 with 132 browsers: 16, 26 and 32 ms against 24, 57 and 19 ms. That resolves nothing: the host's speed varied by 25%. |

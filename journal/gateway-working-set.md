@@ -52,3 +52,4 @@ is mostly waiting for memory too. It was not kept: the default build would need 
 ## Periodic work
 
 A session's next tick followed from the time of its last one. After one stall of 100 ms, all sessions therefore ticked at the same instant, for good. Each now keeps its phase. This was found by reading, and not measured.
+A grid of 5 ms instead of 20 [gained nothing](gateway-capacity.md#capacity).

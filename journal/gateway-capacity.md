@@ -1,0 +1,139 @@
+# A gateway's capacity, and where its time goes
+
+All figures are measured unless marked otherwise, with `listcast-bench trial`, in calls of six. "Idle" is a 32-vCPU EPYC (family 25) virtual machine that ran nothing else, but whose speed varied by 25%.
+"Busy" is one of family 26 with a load average of 30 to 80.
+
+## Where the time goes
+
+Shares of the gateway's CPU time, from `perf` on the busy machine, rounded. The gateway does not use a disk.
+
+| Work | Before (`65585013`): 102 browsers, constant frames | With the [working set](gateway-working-set.md): 114 browsers | One browser per call: 28 browsers |
+|---|---|---|---|
+| Kernel: sending, without the next row | 24% | 19% | 24% |
+| Kernel: the receivers' half of loopback | 21% | 22% | 15% |
+| Kernel: receiving | 5% | 5% | 8% |
+| Kernel: scheduling, interrupts | 4% | 2% | 7% |
+| AES-GCM | 2% | 3% | 5% |
+| Our code | 33% | 33% | 33% |
+| Copies and allocation | 4% | 6% | 6% |
+| WebSockets, telemetry and huge pages, on other threads | 7% | 7% | 5% |
+| µs per delivered packet | 6.6 to 7.2 | 5.8 | 10.8 |
+| **The limit:** sending, receiving and AES-GCM alone (computed) | 3.5 µs | 2.9 µs, or 310 browsers | 5.6 µs, or 160 browsers |
+
+Both are at twice the limit of this kernel path. The prototype needs 4.1 and 6.0 µs.
+
+A scratch build timed each datagram from its arrival in the kernel to the end of its call's turn. Means in ms, of three runs with 132 browsers on the idle machine, and of one overload on the busy one:
+
+| Packets | Total | Hold | Waiting for the next round | For other calls' turns | Own turn | Of the total, without the CPU |
+|---|---|---|---|---|---|---|
+| Typical | 3.6, 2.9, 3.2 | 1.9, 1.5, 1.6 | 0.8, 0.7, 0.7 | 0.6 | 0.3, 0.2, 0.2 | 0.1, 0.0, 0.1 |
+| Around the 90th percentile | 6.0, 5.4, 5.6 | 4.0, 2.7, 3.3 | 0.9, 1.2, 1.0 | 0.8, 1.3, 1.0 | 0.3, 0.3, 0.2 | 0.1 |
+| Slowest 1% | 8.9, 10.6, 16.5 | 3.6, 2.2, 0.9 | 2.6, 4.1, 7.1 | 2.4, 4.0, 7.8 | 0.4, 0.4, 0.7 | 0.4, 0.6, 0.7 |
+| Overloaded: typical | 9.1 | 3.2 | 1.3 | 4.0 | 0.6 | 0.9 |
+| Overloaded: slowest 1% | 54 | 2.2 | 21 | 30 | 1.3 | 5.6 |
+
+A typical packet mostly waits in its hold. The slowest wait for other calls, in rounds of several milliseconds in which the thread has its CPU. The trace does not separate bursts of traffic and periodic work from a slower host.
+
+## Capacity
+
+Commit `7f470f5c`, variable frames, three rounds of 2 s on the idle machine. A trial passes with at most 0.1% loss and 10 ms at p99. Two trials of the first table ran at once.
+
+| Browsers on one core, with the relay | µs per delivered packet | p99, ms | Loss | Passed |
+|---|---|---|---|---|
+| **120** | 5.0, 6.8, 5.1 | 7.6, 8.2, 7.4 | | **3** |
+| 132 | 5.1, 6.5, 5.6 | 7.4, 13.5, 10.2 | | 1 |
+| 132, the scratch build | 5.8, 5.6, 5.5 | 7.9, 8.6, 9.6 | | 3 |
+| 144 | 5.6, 5.3, 5.6 | 120, 9.4, 10.6 | 7%, 0, 0 | 1 |
+| 144, with a fixed hold of 6 ms | 6.2, 5.2, 4.9 | 19.3, 12.6, 11.8 | 4%, 0, 0 | 0 |
+| 144, with periodic work on a grid of 5 ms instead of 20 | 5.4, 5.2, 5.7 | 64, 12.8, 10.3 | 5%, 0, 0 | 0 |
+| 156 | 6.0, 5.5, 5.5 | 23, 123, 11.0 | 8%, 0, 0 | 0 |
+| 168 | 5.1, 5.1, 5.8 | 13.4, 12.1, 177 | 0, 0, 11% | 0 |
+
+The baseline's trials of this table ended with an error that was not traced. Against its recorded 29 to 33, with constant frames, 120 is 3.6 to 4.1 times. A part of the gain over the previous 102 comes from the
+[corrected traffic](bug-benchmark-constant-frames.md), and the pairs below show the code's own.
+
+| Browsers per gateway, one per call | µs per delivered packet | p99, ms | KiB per browser | Anonymous MiB per gateway |
+|---|---|---|---|---|
+| Baseline (`b4eee422`), 15, alternated | 20.2, 20.1, 21.7 | 10.0, 10.0, 10.3 | 761, 763, 763 | 14.9 |
+| 15 | 13.3, 13.4, 13.8 | 7.5, 7.6, 7.5 | 740, 738, 735 | 14.0 |
+| 65 | 11.7, 11.9, 11.1 | 11.0, 12.9, 23.0 | 563, 570, 571 | |
+| 75 | 11.3, 11.2, 11.2 | 62, 23, 17 | 656, 598, 587 | |
+
+**The goal of 75 is missed.** 50 passed [two of three trials](gateway-input-hold.md#the-hold-follows-the-load-and-is-in-one-place) on an earlier commit, with constant frames. No load between 15 and 65 ran on this one.
+
+`reference-webrtc.json`, seeds 1 to 3: **90.5, 90.0 and 91.7 participants per server core**, or 2.5 times the baseline's recorded 36.0. All runs were valid and passed every check. Added delay was 9.4 to 10.0 ms at p99, and
+the gap after the gateway's failure 839 to 867 ms.
+
+## Other traffic
+
+`65585013` and `77f2faac` at once on one core of the busy machine, one run each:
+
+| Traffic | Browsers | µs per delivered packet, before | After |
+|---|---|---|---|
+| Calls of 12 | 24 | 5.8 | 5.2 |
+| Calls of 3 | 60 | 13.6 | 12.3 |
+| Video of 300 kbit/s | 66 | 13.1 | 11.3 |
+| Simultaneous keyframes | 42 | 7.5 | 6.6 |
+| 2% loss in both directions | 36 | 9.7 | 8.5 |
+
+The lossy links took 900 KiB per browser, because a repaired packet kept a second of later ones in the history. They now take 620. The benchmark has no simulcast, so layer switches under overload ran only in the scheduler's model.
+
+Beyond the capacity, alternated on the busy machine, whose other processes took up to a sixth of the core. "After" lacks the later cut by the best interval.
+
+| Trial | Lost before | After | Audio lost before | After |
+|---|---|---|---|---|
+| 96 browsers, stopped for 600 ms | 21% | 12% | 12% | 7.5% |
+| 168 browsers | 53% | 18% | 0 | 0 |
+| 210 browsers | 62% | 53% | 0 | 0 |
+
+The audio that the stall loses is older than 400 ms. In three more such stalls, all video was back 2 to 3 s after the stall's start. The benchmark's browsers keep sending video that nobody receives, which real pages stop.
+
+## mediasoup
+
+mediasoup 3.42.0, compiled with g++ 12 `-O3` and OpenSSL 4.0, with DTLS 1.3 disabled. It ran only on the busy machine, where other processes lower both capacities.
+
+| | Gateway and relay (`addc184a`) | mediasoup |
+|---|---|---|
+| One alternating search | 81 | 34 |
+| µs per delivered packet at that load | 5.7 | 15.5 |
+| KiB per browser | 270 | 2,070 |
+| At once on two cores, with 108 and 30 browsers: µs per delivered packet | 5.5, 4.9, 4.4 | 15.6, 16.7, 16.3 |
+| And p99, ms | 7.9, 7.8, 7.4 | 1.4, 0.8, 1.1 |
+
+That is 2.4 times the capacity, and about a third of the CPU time. mediasoup holds nothing, so its delay is far lower below its capacity. This search led to the shorter hold for late turns, and was not repeated.
+
+## Real browsers
+
+`tests/e2e/measure_call_quality.py`, with three builds at once on the busy machine. Each cell has the means of release 0.5.0 / this version / this version with a loaded gateway's hold. No run had a freeze.
+
+| Receiver and downlink | Runs | Video jitter buffer, ms | Audio jitter buffer, ms | Concealed audio, % |
+|---|---|---|---|---|
+| Firefox, clean | 5 | 24 / 23 / 26 | 78 / 81 / 78 | 0.26 / 0.24 / 0.24 |
+| Chromium, clean | 3 | 11 / 13 / 13 | 62 / 62 / 62 | 0.22 / 0.22 / 0.23 |
+| Chromium, 10% loss | 3 | 58 / 55 / 58 | 81 / 82 / 80 | 0.38 / 0.24 / 0.36 |
+
+All means are within 5 ms, but one build's runs differ by up to 30 ms, and the host's own jitter may hide a hold.
+
+Chromium behind the impairing proxy of the [comparison with Janus](../docs/gateway-media.md), 0.5.0 / `77f2faac`:
+
+| Case | Runs | Freezes per minute | Video jitter buffer, ms | Audio jitter buffer, ms | Concealed audio, % |
+|---|---|---|---|---|---|
+| Clean | 3 | 0 / 0 | 20 / **26** | 37 / 41 | 0.03 / 0 |
+| 1% loss | 3 | 0 / 0 | 44 / **53** | 42 / 46 | 0.02 / 0 |
+| Wi-Fi at the receiver | 3 | 1 / 0 | 66 / **75** | 65 / 61 | 0.11 / 0.08 |
+| Wi-Fi at both ends | 3 / 2 | 1 / 0.8 | 87 / **96** | 85 / 81 | 0.12 / 0.16 |
+| 10% loss | 7 | 0 / 0 in the first 3 | 52 / 48 | 58 / 59 | 0.13 / 0.12 |
+| An uplink that falls to 0.6 Mbit/s, with mono audio | 9 / 6 | | 86 / 86 | 113 / 114 | 0.22 / 0.26 |
+| A blackout of 250 ms | 3 | 1.5 / 1.5 | 25 / 24 | 37 / 39 | 0.67 / 0.62 |
+
+**The bold means exceed 5 ms, and are unresolved.** Their ranges overlap, and the proxy's timers were 2 to 9 ms late at p99. The case with 10% loss also looked worse after three runs (0.03 against 0.18% concealed), and no longer after seven.
+
+On the limited uplink, the frames' delay at p99 was 190 to 600 ms against 100 to 150. I suspected the feedback interval, wrongly. That page captures two channels without echo cancellation, which the client now sends as stereo: 141 instead of
+77 kbit/s. With `stereo: false` it is 94 to 119 ms, and 212 once.
+
+## What stands in the way
+
+- **The kernel's half.** A batch has one size and one short last packet, so a browser takes 240 sends per second, and each datagram is segmented and queued on loopback.
+- **Our third is flat, and waits for memory.** No function but the prefetch has over 1.1%, and profile-guided optimization gains 3%. The next step would be one history and feedback log per call instead of per receiver. It was not tried.
+- **One browser per call** pays a second cipher, a read per batch, and about 190 sends per second to its relay (computed). A millisecond of hold buys 4% wherever it is, and the limit of 10 ms is spent. One socket and one session per thread
+  and relay would batch across calls. Relays assign sessions to their threads by call, so that needs a new protocol.
