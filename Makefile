@@ -46,7 +46,7 @@ test-upgrade: configure
 	tools/install-packages test
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target listcast listcast_shared
 	mkdir -p build/previous && git archive $(PREVIOUS_RELEASE) | tar -x -C build/previous
-	cd build/previous && cmake --preset release --log-level=WARNING && \
+	cd build/previous && tools/install-packages sdk build && cmake --preset release --log-level=WARNING && \
 	  cmake --build build/release -j $(JOBS) --target listcast listcast_shared
 	LISTCAST_PREVIOUS_SOURCE=build/previous /usr/bin/python3 -B -m pytest -q tests/e2e/check_upgrade.py
 
