@@ -40,6 +40,9 @@ inequality, everything earlier has then been sent. The page also ends a track on
 With `--profile faulty_drains`, 7 of 300 seeds broke the order until the page ended the old track, and one repeated audio: a direct session survived at the old gateway.
 It now closes those, and without an echo the new gateway discards the audio that it has held for 400 ms.
 
+Video was exempt from that, to save a keyframe, and that was wrong. In seed 24, with the gateway's ticks on a grid of 5 ms, sender and receiver both moved to a gateway without relays. The sender moved on, the receiver's
+predecessor delivered its new packets, and the held ones followed: 40 out of order. Video is now discarded too. Of 60 seeds, 2 deliver 0.3 and 0.5% less, with the same worst gap, and none of 300 fails.
+
 ## Results
 
 | Run | Result |

@@ -37,9 +37,9 @@ bool Handover::try_defer(TimePoint now, MemberId sender, const wire::MediaHeader
              predecessor_);
   }
   if (barrier.release_time == kNever) return header.sequence < barrier.first_sequence;
-  // Without an echo, the predecessor may have delivered this audio, which is then too late anyway.
-  if (now < barrier.release_time && sender != member_.id &&
-      header.media_class == wire::MediaClass::kAudio)
+  // Without an echo, the predecessor may have delivered this packet, or later ones from the next
+  // host of its sender.
+  if (now < barrier.release_time && sender != member_.id)
     barrier.first_sequence = std::max(barrier.first_sequence, header.sequence + 1);
   barrier.actions.push_back(std::move(action));
   return true;
