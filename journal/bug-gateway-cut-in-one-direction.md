@@ -75,7 +75,8 @@ The gaps of 0.9 to 1.04 s were first all blamed on the keyframe interval. Traces
 
 ## What is left
 
-Seeds 400,000 to 409,999 had 7 failures: three of the causes in `bug-rare-verdicts-without-drops.md`, and two of each of these.
+After all these changes, seeds 4,000,000 to 4,009,999 had no failure. Before those of the previous section, about one seed in 4,000 failed P5, and three such seeds still do.
+Earlier, seeds 400,000 to 409,999 had 7 failures: three of the causes in `bug-rare-verdicts-without-drops.md`, and two of each of these.
 
 | Promise | Cause | What a fix needs |
 |---|---|---|
