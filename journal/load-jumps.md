@@ -25,7 +25,15 @@ A trace of that jump on Zen 3 showed two more faults. A burst enters the video q
 set their loads, so they moved slots in nearly every report, with both locked. The demand now only decides how many threads to start. And after a second, the first pass for huge pages coincided with a stall of about 300 ms; page faults wait for
 such a pass, so it now ends after 10 ms of CPU time.
 
-@JUMP@
+The jump is not solved. On a disturbed Zen 3 host, on which 920 participants need 80% of the four cores, three alternated rounds gave:
+
+| Relay | Loss | p99, ms | The generator's lateness at p99, ms |
+|---|---|---|---|
+| 0.5.0 | 52, 44, 32% | 554, 457, 356 | 6.7, 5.2, 0.6 |
+| With both changes | 0.06, 32, 16% | 227, 623, 293 | 2.2, 13.7, 6.2 |
+
+Before them, one run on a quiet host lost 16% with a p99 of 452 ms. Neither change was measured by itself, and these runs do not show a gain from them. The first report that shows the jump comes after 20 ms, when the oldest packet is
+already 40 ms late, and the threads have little spare time to work that off.
 
 ## Memory
 
