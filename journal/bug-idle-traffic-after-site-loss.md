@@ -152,3 +152,19 @@ delays of 3 or 15 s, 70 to 100% loss on the downlink, 50% on the uplink, pauses 
 That also explains an overload that outlasts the joins: the backlog gets under a tenth of the thread. The larger slice only moves the harm, and was dropped.
 The run with the removals was the one from which the host withheld the most time, so a generator that was over 75 s late is the likeliest cause, and such an expiry is correct.
 But 83 s removed nobody here. A guess is that these replicas dropped datagrams throughout, which suspends expiry. The lab now prints the lateness, so that the next such run decides it.
+
+## At `0a5b33e9`
+
+One run on a 32-vCPU virtual machine whose host withheld 282 vCPU-seconds. No other version ran beside it. It is the worst so far, and invalid.
+
+| Measure | Result |
+|---|---|
+| Delivery; worst gap; slowest change | 69.5%; 60 s; 5.4 s |
+| P1, P3 and P4, removals included | No violation |
+| Peak cores | 30.4, with all 14 generator threads saturated from the warmup on |
+| Client datagrams per second before any fault or churn | About 900,000; release 0.4.0 had 430,000 |
+| The generator's timers | Up to 9.5 s late |
+| Verdicts | The lab recorded no answered poll of the monitor, so blame was not checked. |
+
+So the overload now begins before the site's loss. Whether the excess datagrams are its cause or its effect is not traced, and neither are the unanswered polls.
+A profile of a fifteenth of the load was flat: the generator had 40% of the CPU time, and none of its functions over 1%. Nothing was changed.
