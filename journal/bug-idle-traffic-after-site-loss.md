@@ -168,3 +168,6 @@ One run on a 32-vCPU virtual machine whose host withheld 282 vCPU-seconds. No ot
 
 So the overload now begins before the site's loss. Whether the excess datagrams are its cause or its effect is not traced, and neither are the unanswered polls.
 A profile of a fifteenth of the load was flat: the generator had 40% of the CPU time, and none of its functions over 1%. Nothing was changed.
+
+The steady traffic itself has not grown. With a 200th of the calls, 60 relays and no fault or churn, simulated clients exchange 2,422 datagrams per second, against 2,542 in release 0.5.0.
+That is about 480,000 at full size (extrapolated), so the excess is more likely an effect of the overload.
