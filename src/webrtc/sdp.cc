@@ -5,7 +5,8 @@
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
-#include <ranges>
+#include <algorithm>
+#include <iterator>
 #include <utility>
 
 namespace listcast::webrtc {
@@ -30,10 +31,15 @@ struct Attribute {
 
 // The lines of the session, or those from one "m=" line on (RFC 8866, section 5).
 struct Description {
-  auto list_attributes(std::string_view name) const {
-    return std::views::filter(attributes, [name](const auto& entry) { return entry.name == name; });
+  std::vector<Attribute> list_attributes(std::string_view name) const {
+    std::vector<Attribute> matches;
+    std::ranges::copy_if(attributes, std::back_inserter(matches),
+                         [name](const Attribute& entry) { return entry.name == name; });
+    return matches;
   }
-  bool has_attribute(std::string_view name) const { return !list_attributes(name).empty(); }
+  bool has_attribute(std::string_view name) const {
+    return std::ranges::find(attributes, name, &Attribute::name) != attributes.end();
+  }
 
   std::string_view media;
   std::string_view port;
