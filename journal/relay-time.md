@@ -47,3 +47,27 @@ The kernel and the cipher are 69 to 72%. The own code is flat: no function excee
 | Connected sockets | At most 1.8%, the route lookup's share | Not built. [No gain](kernel-interface.md) was measured before. |
 
 A larger step needs fewer trips through the kernel, as with AF_XDP, which cannot be measured without a physical interface.
+
+## The reference workload at the end
+
+Shortened runs alternated with release 0.5.0:
+
+| Run | Relays | Participants per core | Added delay at p99, ms | Worst gap at a relay's failure, ms | Largest relay's memory at the end, MiB |
+|---|---|---|---|---|---|
+| A quiet host, 12 s without the failure | Commit `65585013` | 242, 268, 267 | 9.1 to 9.2 | | 107 to 114 |
+| | Release 0.5.0 | 209, 229, 230 | 9.2 to 9.6 | | 80 to 85 |
+| A disturbed host, 13 s with it | This version | 274, 287\*, 139\* | 9.2, 9.6, 64 | 280, 290, 3,312 | 103, 106, 209 |
+| | Release 0.5.0 | 184\*, 183\*, 231\* | 12.1, 12.3, 11.2 | 551, 482, 321 | 142, 160, 129 |
+
+\* Invalid, because the load generator was late: by 66 ms in the worst run, and by 3 to 4 ms in the others. These runs give no ratio. The first quiet run of each was profiled.
+
+On that disturbed host the whole scenario passed every check, with 247 participants per core, 9.96 ms, a gap of 218 ms and 116 MiB.
+
+Two more sets of three alternated runs used each version's `make build` and its own lab:
+
+| Host | Commit | This version | Release 0.5.0 |
+|---|---|---|---|
+| Overloaded; every run invalid, with added delays of 18 to 296 ms. Only ours followed a WebRTC scenario. | `e04269e6` | 142, 161, 179 | 198, 205, 180 |
+| Quiet | `eddc4eba` | 267, 271, 258 | 244, 243, 234 (invalid) |
+
+The quiet ratio is 1.10. Whether this version suffers more from withheld CPU time was not traced.
