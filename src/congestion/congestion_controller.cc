@@ -181,7 +181,7 @@ bool CongestionController::measure_capacity(Duration excess_jitter) {
 // Jitter can inflate a capacity from one measurement interval by more than the pacer's margin. The
 // paced flow then builds a queue that stays below kStandingQueueDelay, but lasts much longer.
 void CongestionController::correct_capacity(Duration excess_jitter) {
-  if (limit_.capacity == kUnlimited || !merger_.has_single_path()) return;
+  if (limit_.capacity == kUnlimitedRate || !merger_.has_single_path()) return;
   const Samples queued =
       find_last_queued_samples(history_, kStandingQueueDelay / 3 + excess_jitter);
   if (queued.empty() || queued.front().entry_time <= remote_backlog_time_) return;
@@ -224,7 +224,7 @@ void CongestionController::set_capacity(double capacity) {
   bound_.handle_capacity(capacity);
   if (capacity < kFillRatio * limit_.bits_per_second) prober_.cancel_search(update_time_);
   capacity =
-      capacity < get_unlimited_threshold() ? std::max(capacity, kMinBitsPerSecond) : kUnlimited;
+      capacity < get_unlimited_threshold() ? std::max(capacity, kMinBitsPerSecond) : kUnlimitedRate;
   limit_ = {capacity, capacity};
   delay_controller_->handle_rate_reset();
   competition_.reset();
@@ -247,7 +247,7 @@ void CongestionController::follow_delay(const Observation& observation, bool is_
                                         bool has_overflowed) {
   const double rate = limit_.bits_per_second;
   double new_rate = delay_controller_->update_rate(observation, rate);
-  new_rate = rate == kUnlimited
+  new_rate = rate == kUnlimitedRate
                  ? rate
                  : std::max(new_rate, std::min(rate, get_rate_floor(observation.excess_jitter)));
   if (is_queue_shared) {
@@ -255,12 +255,12 @@ void CongestionController::follow_delay(const Observation& observation, bool is_
   } else {
     competition_.reset();
   }
-  if (rate == kUnlimited && new_rate != kUnlimited) {
+  if (rate == kUnlimitedRate && new_rate != kUnlimitedRate) {
     new_rate = std::min(
         new_rate, std::max(kRefutingRateRatio * carried_bits_per_second_, kInitialBitsPerSecond));
   }
   const double max_rate =
-      limit_.capacity != kUnlimited
+      limit_.capacity != kUnlimitedRate
           ? limit_.capacity
           : std::max(rate, kMaxUnusedRateRatio * observation.delivered_bits_per_second);
   limit_.bits_per_second = std::max(std::min(new_rate, max_rate), kMinBitsPerSecond);
@@ -279,7 +279,7 @@ void CongestionController::update_overflow(const Observation& observation, bool 
 
 void CongestionController::probe_capacity(const Observation& observation) {
   const double rate = limit_.bits_per_second;
-  if (rate == kUnlimited) {
+  if (rate == kUnlimitedRate) {
     retain_limit(observation.time);
     return prober_.cancel_search(observation.time);
   }
@@ -288,7 +288,7 @@ void CongestionController::probe_capacity(const Observation& observation) {
     // Beside other flows a probe measures what it can displace, so it only lifts the bound.
     if (is_competing()) {
       limit_.capacity = std::max(limit_.capacity, *capacity);
-    } else if (*capacity > (limit_.capacity != kUnlimited ? limit_.capacity : rate)) {
+    } else if (*capacity > (limit_.capacity != kUnlimitedRate ? limit_.capacity : rate)) {
       if (!loss_classifier_.has_heavy_random_loss())
         carried_bits_per_second_ = std::min(*capacity, get_search_limit());
       limit_ = {*capacity, *capacity};
@@ -370,19 +370,19 @@ void CongestionController::raise_to_bound() {
 }
 
 std::optional<double> CongestionController::get_rate() const {
-  if (limit_.bits_per_second == kUnlimited) return std::nullopt;
+  if (limit_.bits_per_second == kUnlimitedRate) return std::nullopt;
   const bool is_compensating = compensation_duration_ > 0ns && queue_delay_ < kStandingQueueDelay;
   return limit_.bits_per_second * (is_compensating ? 1 - kCompensationShare : 1);
 }
 
 std::optional<double> CongestionController::get_measured_capacity() const {
-  if (limit_.capacity == kUnlimited) return std::nullopt;
+  if (limit_.capacity == kUnlimitedRate) return std::nullopt;
   return limit_.capacity;
 }
 
 std::optional<double> CongestionController::get_sustained_rate() const {
   const Limit& limit = loss_classifier_.is_testing() ? limit_before_loss_test_ : limit_;
-  if (limit.bits_per_second == kUnlimited) return std::nullopt;
+  if (limit.bits_per_second == kUnlimitedRate) return std::nullopt;
   const double rate = std::max({limit.bits_per_second, peak_rates_[0], peak_rates_[1]});
   return std::min(rate, limit.capacity) * (1 - get_random_loss_ratio());
 }

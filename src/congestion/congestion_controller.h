@@ -1,6 +1,5 @@
 #pragma once
 
-#include <limits>
 #include <memory>
 
 #include "congestion/capacity_bound.h"
@@ -35,7 +34,7 @@ class CongestionController {
     TimePoint time = TimePoint::min();
     // Holds for the deepest bucket, so a constant link never has a lower capacity.
     double proven_rate = 0;
-    double capacity = std::numeric_limits<double>::infinity();
+    double capacity = kUnlimitedRate;
     bool is_policed = false;
     // From a capacity far below `proven_rate` until the link has recovered.
     bool has_fallen = false;
@@ -111,12 +110,10 @@ class CongestionController {
   bool is_competing() const { return competition_.is_competing(); }
 
  private:
-  static constexpr double kUnlimited = std::numeric_limits<double>::infinity();
-
   struct Limit {
     // The last measured capacity. It bounds `bits_per_second`.
-    double capacity = kUnlimited;
-    double bits_per_second = kUnlimited;
+    double capacity = kUnlimitedRate;
+    double bits_per_second = kUnlimitedRate;
   };
 
   // Reads the capacity from the last queue. Returns whether that stands and holds only this flow.

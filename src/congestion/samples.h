@@ -1,6 +1,7 @@
 // The datagrams that passed one bottleneck, and the statistics that the controller takes of them.
 #pragma once
 
+#include <limits>
 #include <optional>
 #include <span>
 
@@ -29,6 +30,8 @@ inline constexpr Duration kMeasurementInterval = 100ms;
 // Above the jitter of Wi-Fi, and above the queue that delay-based flows keep.
 inline constexpr Duration kStandingQueueDelay = 30ms;
 
+// Stands for a rate or capacity without a known bound.
+inline constexpr double kUnlimitedRate = std::numeric_limits<double>::infinity();
 // Audio and the least video.
 inline constexpr double kMinBitsPerSecond = 150e3;
 inline constexpr double kMaxDatagramBitCount = 8 * 1500;

@@ -8,6 +8,7 @@ namespace listcast::client {
 
 using congestion::kPacingRatio;
 using congestion::kProbeGain;
+using congestion::kUnlimitedRate;
 
 // Four full datagrams in one window of the limit.
 constexpr double kAttachmentBitsPerSecond = 24e3;
@@ -64,9 +65,8 @@ bool DirectLimit::is_search_starved() const {
 }
 
 double DirectLimit::get_estimated_rate() const {
-  constexpr double kUnlimited = std::numeric_limits<double>::infinity();
-  return kFillRatio * std::min(uplink_.get_bound().get_estimate().value_or(kUnlimited),
-                               uplink_.get_measured_capacity().value_or(kUnlimited));
+  return kFillRatio * std::min(uplink_.get_bound().get_estimate().value_or(kUnlimitedRate),
+                               uplink_.get_measured_capacity().value_or(kUnlimitedRate));
 }
 
 double DirectLimit::add_headroom(double rate) const {
@@ -133,12 +133,11 @@ double DirectLimit::get_mean_rate() const {
 
 double DirectLimit::get_burst_capacity() const {
   // No copy of the video is sent then.
-  if (load_.relayed_video_rate > max_bits_per_second_)
-    return std::numeric_limits<double>::infinity();
+  if (load_.relayed_video_rate > max_bits_per_second_) return kUnlimitedRate;
   const double rate = get_proven_rate();
   if (peak_demand_ <= get_max_rate() && rate >= get_target_rate(kProbeGain) &&
       !uplink_.get_bound().get_estimate())
-    return std::numeric_limits<double>::infinity();
+    return kUnlimitedRate;
   // Sources that fill the maximum gain nothing from bursts above it.
   return (peak_demand_ > get_max_rate() ? std::min(rate, get_max_rate()) : rate) / kPacingRatio;
 }
@@ -158,7 +157,7 @@ double DirectLimit::get_layer_capacity() const {
 
 double DirectLimit::get_encoder_capacity() const {
   if (is_search_starved()) return get_proven_rate() / 4;
-  if (exempts_relayed_video()) return std::numeric_limits<double>::infinity();
+  if (exempts_relayed_video()) return kUnlimitedRate;
   // The limit rises with the relayed video up to this rate.
   if (!is_fallback_) return std::max(uplink_.get_bound().get_rate(), get_estimated_rate());
   // An encoder that fills the bound would leave no room for probes.

@@ -181,12 +181,11 @@ void RateController::update_uplink_rate(TimePoint now) {
 }
 
 double RateController::get_path_capacity(const Peer& peer) const {
-  constexpr double kUnlimited = std::numeric_limits<double>::infinity();
   const link::Session* session =
       peer.route == Route::kDirect ? peer.find_direct_session() : nullptr;
-  return session != nullptr
-             ? path_classifier_.get_capacity(get_path_id(*session)).value_or(kUnlimited)
-             : kUnlimited;
+  return session != nullptr ? path_classifier_.get_capacity(get_path_id(*session))
+                                  .value_or(congestion::kUnlimitedRate)
+                            : congestion::kUnlimitedRate;
 }
 
 bool RateController::may_have_own_bottleneck(const Peer& peer) const {
@@ -337,7 +336,7 @@ bool RateController::can_send_keyframe_for_direct_receiver(TimePoint now,
 
 double RateController::get_keyframe_budget(TimePoint now) const {
   if (!has_relayed_and_direct_load() || now > uplink_.get_fall_time() + congestion::kRateMemory)
-    return std::numeric_limits<double>::infinity();
+    return congestion::kUnlimitedRate;
   // Below the maximum the pacer enforces the limit.
   const double spare_rate = direct_limit_->get_max_rate() - direct_limit_->get_mean_rate();
   return endpoint_.get_mean_allowance(now) +

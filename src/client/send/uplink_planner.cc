@@ -5,6 +5,8 @@
 namespace listcast::client {
 namespace {
 
+using congestion::kUnlimitedRate;
+
 // Rates in control messages are multiples of this, so that small changes cause no message.
 constexpr double kAnnouncedStepKbps = 100;
 constexpr double kMaxOfferKbps = 20'000;
@@ -12,7 +14,6 @@ constexpr double kMaxOfferKbps = 20'000;
 constexpr double kPayloadRatio = 0.9;
 constexpr double kMinTargetBitRate = 100e3;
 constexpr double kTargetChangeThreshold = 0.05;
-constexpr double kUnlimitedRate = std::numeric_limits<double>::infinity();
 
 bool is_forwarded_here(const Peer& peer, MemberId member) {
   return peer.route == Route::kDirect && peer.remote_state.has_forwarder() &&
