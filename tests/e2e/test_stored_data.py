@@ -2,7 +2,8 @@
 
 Each release-*/ holds a cluster that was killed during two calls and a key rotation, after a relay
 failure. expected.json is what that release's own API returned just before. From 0.4.0 on there is
-also a kick from the call "ended", whose events no webhook has accepted.
+also a kick from the call "ended", whose events no webhook has accepted. From 0.6.0 on,
+record_stored_data.py writes them, with a backup and the data of a relay that registered itself.
 """
 
 import json
@@ -19,8 +20,11 @@ import listcast
 from harness.local_cluster import Cluster, run_listcast, wait_until
 from stepped_clock import SteppedClock
 from test_backend import Receiver, create_certificate
+from test_fleet_changes import list_states, start_registered_node
 
 TEST_DIRECTORY = Path(__file__).parent
+RELEASES = sorted(path.name.removeprefix("release-") for path in TEST_DIRECTORY.glob("release-*"))
+REGISTERED_RELAY = "registered"
 
 
 def restore_files(release_directory: Path, cluster: Cluster) -> None:
@@ -31,7 +35,7 @@ def restore_files(release_directory: Path, cluster: Cluster) -> None:
         archive.extractall(cluster.directory)
 
 
-@pytest.fixture(scope="module", params=["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"])
+@pytest.fixture(scope="module", params=RELEASES)
 def release_directory(request: pytest.FixtureRequest) -> Path:
     return TEST_DIRECTORY / f"release-{request.param}"
 
@@ -92,7 +96,7 @@ def test_stored_members_leave_with_events(cluster: Cluster, release_directory: P
     receiver.shutdown()
 
 
-@pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])
+@pytest.mark.parametrize("release", RELEASES[3:])
 def test_stored_kick_still_revokes(
     make_cluster: Callable[..., Cluster], namespace: object, tmp_path: Path, release: str
 ) -> None:
@@ -109,6 +113,41 @@ def test_stored_kick_still_revokes(
     with listcast.Context(cluster.cluster_file) as context:
         with pytest.raises(listcast.ListcastError, match="kick"):
             listcast.Client(context, expected["kicked_token"]).join().wait()
+
+
+@pytest.mark.usefixtures("namespace")
+@pytest.mark.parametrize("release", RELEASES[5:])
+def test_backup_restores_calls_and_kicks(make_cluster, tmp_path, release):
+    release_directory = TEST_DIRECTORY / f"release-{release}"
+    expected = json.loads((release_directory / "expected.json").read_bytes())
+    cluster = make_cluster()
+    restore_files(release_directory, cluster)
+    shutil.rmtree(cluster.directory / "data")
+    clock = SteppedClock(tmp_path)
+    clock.set_offset(expected["time"] - int(time.time()))
+    for name in cluster.read_nodes("directory"):
+        cluster.start_node(name, environment=clock.environment)
+    cluster.environment.update(clock.environment)
+    backup_file = release_directory / "directory.backup"
+    cluster.run_command("directory", "restore", backup_file, "--keep-members", "--wait", 30)
+    for name, call in expected["calls"].items():
+        assert cluster.run_json("call", "show", name)["members"] == call["members"]
+    with listcast.Context(cluster.cluster_file) as context:
+        with pytest.raises(listcast.ListcastError, match="kick"):
+            listcast.Client(context, expected["kicked_token"]).join().wait()
+
+
+@pytest.mark.usefixtures("namespace")
+@pytest.mark.parametrize("release", RELEASES[5:])
+def test_registered_relay_starts_from_its_data_without_the_directory(make_cluster, release):
+    cluster = make_cluster()
+    restore_files(TEST_DIRECTORY / f"release-{release}", cluster)
+    host, port = cluster.read_nodes()[REGISTERED_RELAY]["client_address"].split(":")
+    cluster.first_port = int(port)
+    start_registered_node(cluster, "relay", REGISTERED_RELAY, host)
+    wait_until(lambda: list_states(cluster)[REGISTERED_RELAY] != "unreachable")
+    cluster.start_node("site-0-relay-0")
+    wait_until(lambda: cluster.fetch_json(REGISTERED_RELAY, "/v1/status")["links"])
 
 
 def test_hosts_file_generates_the_same_nodes(tmp_path: Path) -> None:
