@@ -64,7 +64,16 @@ bool DirectLimit::is_search_starved() const {
          uplink_.get_recovery_rate() > 0;
 }
 
+bool DirectLimit::is_policed() const {
+  return uplink_.get_bound().get_bucket_bit_count() > congestion::CapacityBound::kMaxBucketBitCount;
+}
+
 double DirectLimit::get_estimated_rate() const {
+  // A queue that has set no limit may have been a direct receiver's. Without copies no search can
+  // refute its estimate, so it must not hold back relayed video.
+  if (!load_.has_copies && load_.relayed_video_rate > 0 && !uplink_.get_rate() && !is_policed()) {
+    return kUnlimitedRate;
+  }
   return kFillRatio * std::min(uplink_.get_bound().get_estimate().value_or(kUnlimitedRate),
                                uplink_.get_measured_capacity().value_or(kUnlimitedRate));
 }
@@ -112,14 +121,12 @@ double DirectLimit::get_mean_rate() const {
   }
   // Relayed video is never withheld, so it would leave no room to refute a false limit.
   // A policer builds no queue that would stop the probes.
-  const bool is_policed =
-      uplink_.get_bound().get_bucket_bit_count() > congestion::CapacityBound::kMaxBucketBitCount;
   // After a fall, a source far above the bound is dropped instead.
   // At the end of a fallback the other members return to their relays within a window.
   // A probe that saturates the link near the bound has confirmed it. The next would exceed it.
   const bool is_confirmed =
       search_.has_saturated_link() && get_recovery_rate() == 0 && get_estimated_rate() < rate;
-  if (search_.is_searching() && load_.relayed_video_rate > 0 && !is_policed && !is_confirmed &&
+  if (search_.is_searching() && load_.relayed_video_rate > 0 && !is_policed() && !is_confirmed &&
       (get_recovery_rate() == 0 || get_base_rate() < get_proven_rate() * 5 / 4) &&
       exemption_time_ == TimePoint::min()) {
     // The pacer keeps a faster source within the bound.

@@ -73,6 +73,7 @@ class DirectLimit {
   double get_target_rate(double demand_ratio) const;
   // The rate up to which a link whose capacity has fallen is searched; otherwise 0.
   double get_recovery_rate() const;
+  bool is_policed() const;
   // The usable share of the lowest estimate of the capacity; infinite without one.
   double get_estimated_rate() const;
   // Returns half as much again as `rate`, unless the measured capacity is lower.

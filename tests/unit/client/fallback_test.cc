@@ -201,6 +201,28 @@ TEST_P(FallbackTest, BacklogOfRelayedVideoLeavesInNoBurstAfterAFallback) {
   EXPECT_LT(offered_size, 150 * 1200);
 }
 
+// The receivers' delay looks like a saturation of the uplink at the low rate of the first probes.
+TEST_P(FallbackTest, LateReceiversOfAShortFallbackCostNoRelayedVideo) {
+  add_participants(3, 1);
+  Participant& sender = participants_[0];
+  sender.keyframe_size_ratio = 3;
+  start_senders(1);
+  for (Participant& participant : participants_) participant.is_cut_off_from_relays = true;
+  while (sender.transport.mode != TransportMode::kDirect && now() < start_time_ + 20s) run_for(1ms);
+  run_for(100ms);
+  for (const size_t index : {1, 2}) participants_[index].downlink.added_delay = 45ms;
+  run_for(100ms);
+  for (Participant& participant : participants_) {
+    participant.downlink.added_delay = 0ms;
+    participant.is_cut_off_from_relays = false;
+  }
+  run_for(1500ms);
+  measure_for(3s);
+  const FlowSummary video = summarize_flow(sender, participants_[1], kVideo);
+  EXPECT_EQ(video.delivery_ratio, 1);
+  EXPECT_LT(to_milliseconds(video.delay_p99), 150);
+}
+
 TEST_P(FallbackTest, SlowReceiverTakesNoVideoFromASenderWithoutARelay) {
   add_participants(3, 2);
   participants_[0].keyframe_size_ratio = 3;
