@@ -5,18 +5,20 @@ import argparse
 import csv
 import json
 import random
+import re
 import shlex
 import statistics
 import subprocess
 import sys
 import time
+import urllib.request
 from collections import defaultdict
 from contextlib import suppress
 from dataclasses import astuple, dataclass, fields
 from pathlib import Path
 from typing import Any
 
-from harness.local_cluster import BUILD_DIRECTORY, LISTCAST, SOURCE_DIRECTORY
+from harness.local_cluster import BUILD_DIRECTORY, LISTCAST, SOURCE_DIRECTORY, parse_toml
 from harness.processes import list_children
 
 SAMPLE_INTERVAL_S = 5
@@ -25,9 +27,12 @@ SITES = ["a", "b", "c"]
 RESTARTED_SITES = SITES[1:]
 # The last third of the run may exceed the middle third by this factor plus this amount.
 # The first third is left out, because caches and retention windows fill during it.
-GROWTH_LIMITS = {"resident_kib": (1.1, 1024), "disk_kib": (1.1, 1024), "descriptor_count": (1, 2)}
+GROWTH_LIMITS: dict[str, tuple[float, int]] = {
+    "resident_kib": (1.1, 1024), "disk_kib": (1.1, 1024), "descriptor_count": (1, 2)}
+# A gateway's other descriptors follow its number of calls, which faults and churn change.
+GATEWAY_GROWTH_LIMITS = {**GROWTH_LIMITS, "descriptor_count": (1, 10)}
 # A write-ahead log fills after each start, so it has a fixed limit and is not part of disk_kib.
-LOG_LIMITS_KIB = {"directory": 32 * 1024, "monitor": 1024, "relay": 0}
+LOG_LIMITS_KIB = {"directory": 32 * 1024, "monitor": 1024, "relay": 0, "gateway": 0}
 # The monitor's history grows up to its retention limit. A run would not reach the default one.
 NODE_WRAPPER = f"""#!/bin/sh
 [ "$1" = monitor ] && set -- "$@" --retention-mib 2
@@ -53,6 +58,7 @@ def draw_fault(generator: random.Random, start_s: int) -> Json:
     site, other_site = generator.sample(SITES, 2)
     restarted_site = generator.choice(RESTARTED_SITES)
     relay = {"type": "relay", "site": site, "select": "busiest"}
+    gateway = {**relay, "type": "gateway"}
     replica = {"type": "directory_replicas", "sites": [restarted_site]}
     link = {"from_site": site, "to_site": other_site}
     participants = {"type": "participants", "count": 3}
@@ -60,15 +66,21 @@ def draw_fault(generator: random.Random, start_s: int) -> Json:
              "side_b": {"type": "site", "site": other_site}}
     faults: list[Json] = [
         {"action": "kill", "silent": True, "target": {**relay, "site": restarted_site}},
+        {"action": "kill", "silent": True, "target": {**gateway, "site": restarted_site}},
+        {"action": "kill", "target": {**relay, "type": "relay_machine", "site": restarted_site}},
+        {"action": "drain", "target": {**gateway, "site": restarted_site}},
+        {"action": "drain", "target": {**relay, "site": restarted_site}},
         {"action": "kill", "drop_unsynced_writes": True, "target": replica},
         {"action": "kill", "target": {"type": "site", "site": restarted_site}},
         {"action": "kill", "target": participants},
         {"action": "pause", "target": relay},
+        {"action": "pause", "target": gateway},
         {"action": "pause", "target": {**replica, "sites": [site]}},
         {"action": "pause", "target": participants},
         {"action": "restart_with_empty_disk", "target": replica},
         {"action": "restart_with_old_disk", "snapshot_at_s": start_s // 2, "target": replica},
         {"action": "partition", "one_way": generator.random() < 0.5, "target": sides},
+        {"action": "partition", "target": {"side_a": gateway, "side_b": {"type": "all_relays"}}},
         {"action": "link_loss", "loss_percent": 10,
          "target": {"type": "relay_link", "select": "busiest", **link}},
         {"action": "link_delay", "added_delay_ms": 80, "target": {"type": "site_link", **link}},
@@ -78,7 +90,7 @@ def draw_fault(generator: random.Random, start_s: int) -> Json:
 
 
 def generate_scenario(seed: int, duration_s: int) -> Json:
-    """Returns the cluster and the safety checks of every-action.json with a longer timeline."""
+    """Returns every-action.json's cluster and safety checks, with gateways and other faults."""
     generator = random.Random(seed)
     scenario: Json = json.loads((SOURCE_DIRECTORY / "scenarios/every-action.json").read_text())
     faults = []
@@ -92,7 +104,10 @@ def generate_scenario(seed: int, duration_s: int) -> Json:
         start_s = end_s + generator.randint(2, 10)
     scenario.update(name="soak", purpose=__doc__, seed=seed, duration_s=duration_s, faults=faults)
 
-    group = scenario["calls"][0]
+    scenario["environment"]["threads_per_gateway"] = 1
+    for site in scenario["sites"]:
+        site.update(gateway_count=2, gateways_per_machine=1)
+    group = {**scenario["calls"][0], "webrtc_share": 0.6}
     scenario["calls"] = [{**group, "name": "long", "count": 30},
                          {**group, "name": "short", "count": 3}]
     # Leaves outpace joins, so that the load is stationary and not a random walk.
@@ -106,6 +121,16 @@ def generate_scenario(seed: int, duration_s: int) -> Json:
     return scenario
 
 
+def count_browsers(cluster_file: Path, name: str) -> int:
+    """Each member and standby of a gateway has one WebSocket, and faults move them."""
+    gateway = next(gateway for gateway in parse_toml(cluster_file.read_text())["gateways"]
+                   if gateway["name"] == name)
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(f"http://{gateway['admin_address']}/metrics", timeout=1) as response:
+        return sum(map(int, re.findall(r"(?m)^listcast_gateway_(?:members|standbys)\b.* (\d+)$",
+                                       response.read().decode())))
+
+
 def sample_node(process_id: int, time_s: int) -> Sample:
     process = Path(f"/proc/{process_id}")
     arguments = (process / "cmdline").read_text().split("\0")
@@ -114,9 +139,12 @@ def sample_node(process_id: int, time_s: int) -> Sample:
     directory = options.get("--data-directory")
     sizes = {path: path.stat().st_size for path in Path(directory).rglob("*")} if directory else {}
     log_bytes = sum(size for path, size in sizes.items() if path.name.endswith("-wal"))
+    descriptor_count = len(list((process / "fd").iterdir()))
+    if arguments[1] == "gateway":
+        descriptor_count -= count_browsers(Path(options["--cluster"]), options["--name"])
     return Sample(time_s, options["--name"], arguments[1], process_id,
                   int(status["VmRSS"].split()[0]), (sum(sizes.values()) - log_bytes) // 1024,
-                  log_bytes // 1024, len(list((process / "fd").iterdir())))
+                  log_bytes // 1024, descriptor_count)
 
 
 def sample_nodes(lab_process_id: int, time_s: int) -> list[Sample]:
@@ -139,7 +167,8 @@ def report_growth(samples: list[Sample]) -> bool:
     for node, series in sorted(samples_by_node.items()):
         process_count = len({sample.process_id for sample in series})
         cells = [node, str(process_count)]
-        for metric, (factor, margin) in GROWTH_LIMITS.items():
+        limits = GATEWAY_GROWTH_LIMITS if series[0].kind == "gateway" else GROWTH_LIMITS
+        for metric, (factor, margin) in limits.items():
             values = [getattr(sample, metric) for sample in series]
             count = max(len(values) // 3, 1)
             first, middle, last = (statistics.median(part or values) for part in (

@@ -377,6 +377,54 @@ def raise_directory_load(builder):
     keep_directory_load(builder, peak_request_count=121)
 
 
+def use_webrtc(builder):
+    for name in ("g0", "g1"):
+        builder.add_event("node", name=name, role="gateway", site=0)
+    for event in builder.events:
+        if event["type"] == "participant":
+            event["uses_webrtc"] = True
+    builder.add_event("gateway_use", -2.9, participant=1, gateway="g0", relays=["r0"])
+
+
+@expect_failures("A drain loses no packet")
+def lose_packet_in_drain(builder):
+    use_webrtc(builder)
+    builder.add_fault(10, "drain", ["g0"])
+    builder.lost.add(510)
+
+
+@expect_failures()
+def fail_machine(builder, lost_count=45):
+    use_webrtc(builder)
+    builder.add_fault(10, "kill", ["g0", "r0"], target={"type": "relay_machine"})
+    builder.lost.update(range(500, 500 + lost_count))
+
+
+@expect_failures("P5 delivery resumes in 1 s")
+def recover_late_from_machine_failure(builder):
+    fail_machine(builder, lost_count=55)
+
+
+@expect_failures()
+def save_leave_of_browser(builder):
+    use_webrtc(builder)
+    builder.add_request(30, 1, "leave", version=0)
+    builder.add_roster(30.05, 0, 3, [0])
+    builder.final.update(version=3, members=make_members([0]))
+
+
+@expect_failures("P1 saved change persists")
+def undo_leave_of_browser(builder):
+    save_leave_of_browser(builder)
+    builder.final.update(version=4, members=make_members([0, 1]))
+
+
+@expect_failures("P3 no delivery after a leave")
+def ignore_filter_of_browser(builder):
+    use_webrtc(builder)
+    builder.add_request(27.9, 1, "source_leave")
+
+
 def run_checks(modify_history, directory):
     builder = HistoryBuilder()
     modify_history(builder)

@@ -55,8 +55,8 @@ def get_drop_periods(history: History) -> dict[Hop, list[Interval]]:
 
 def get_relay_loss_periods(history: History, timeline: Timeline, flows: list[Flow],
                            drop_periods: dict[Hop, list[Interval]], relay: str) -> list[Interval]:
-    """Returns when `relay` was down, was capped while its drop counters rose, or was slow while a
-    flow through it lost packets that no home link dropped."""
+    """Returns when `relay` was down, was capped or starved while its drop counters rose, or was
+    slow while a flow through it lost packets that no home link dropped."""
     periods = list(timeline.downtime[relay])
     caps = [(fault.start, fault.end)
             for fault in timeline.get_faults("relay_overload", "host_stall")
@@ -64,6 +64,12 @@ def get_relay_loss_periods(history: History, timeline: Timeline, flows: list[Flo
     periods += [(sample["from_ns"] / 1e9, sample["time"])
                 for sample in history.events["discard_sample"] if sample["relay"] == relay
                 and has_overlap(caps, sample["from_ns"] / 1e9, sample["time"])]
+    # Starvation is recorded only for relays, whose CPUs a gateway shares.
+    starvations = [(event["from_ns"] / 1e9, event["time"]) for event in history.events["starvation"]
+                   if event["relay"] == relay or relay in timeline.gateways]
+    periods += [period for period in starvations if any(
+        event["relay"] == relay and 0 <= event["time"] - period[0] <= BLAME_MEMORY_S
+        for event in history.events["discard_verdict"])]
     slow_periods = pad_intervals(
         [(fault.start, fault.end) for fault in timeline.get_faults(*SLOW_RELAY_ACTIONS)
          if relay in fault.targets], FLIGHT_S, FLIGHT_S)
@@ -155,7 +161,7 @@ def check_lossy_paths(history: History, timeline: Timeline, flows: list[Flow]) -
     exempt = timeline.get_relay_outages(2) + [(-math.inf, 0)]
     failure_times = [fault.start for fault in timeline.faults
                      if fault.step["action"] not in ("heal", "resume")
-                     and (fault.targets | fault.side_b) & timeline.relays]
+                     and (fault.targets | fault.side_b) & timeline.media_nodes]
     for flow in flows:
         if not (flow.is_continuous or flow.has_clean_links):
             continue  # The sender may withhold this video on purpose.

@@ -34,7 +34,8 @@ def check_history(history: History) -> list[Check]:
     return sorted([
         check_validity(history),
         *check_membership(history, timeline),
-        delivery.check_leaves(flows),
+        delivery.check_leaves(history, flows),
+        delivery.check_drains(timeline, flows),
         *delivery.check_sequences(flows, unmatched),
         *delivery.check_gaps(timeline, flows),
         *delivery.check_delivery_ratio(history, timeline, flows),

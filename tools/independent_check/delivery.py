@@ -6,10 +6,11 @@ import numpy as np
 from .faults import Timeline
 from .flows import Flow, get_source_leaves
 from .history import CORRUPT_DELIVERY, GAP_REPORT, NO_RELAY, History
-from .intervals import Interval, pad_intervals, subtract_intervals
+from .intervals import Interval, has_overlap, pad_intervals, subtract_intervals
 from .report import Check
 
 GAP_LIMIT_S = 1
+LEAVE_LIMIT_S = 2
 # P5 promises nothing for several failed relays. Once they are back, this is P2's time to recover.
 RECOVERY_S = 2
 # The margins of the scenario format's `exclude_faulted_flows`.
@@ -19,16 +20,17 @@ MIN_DELIVERY_RATIO = 0.999
 HEAVY_LOSS_PERCENT = 10
 
 
-def check_leaves(flows: list[Flow]) -> Check:
-    """Uses the limit of docs/guarantees.md, which is 0 s instead of P3's 2 s."""
+def check_leaves(history: History, flows: list[Flow]) -> Check:
+    """For the SDK, uses the limit of docs/guarantees.md, which is 0 s instead of P3's 2 s."""
     check = Check("P3 no delivery after a leave")
     for flow in flows:
+        limit_s = LEAVE_LIMIT_S if history.uses_webrtc(flow.receiver.participant) else 0
         times = flow.receptions["time_ns"][flow.receptions["kind"] != GAP_REPORT] / 1e9
         for start, end in get_source_leaves(flow.receiver, flow.sender.participant, False) + [
                 (request.time, math.inf) for request in flow.receiver.requests
                 if request.kind == "leave"]:
             delay = np.max(times[(times > start) & (times < end)], initial=start) - start
-            check.add_case(delay == 0, f"{flow}: {delay:.6f} s after {start:.3f} s", delay)
+            check.add_case(delay <= limit_s, f"{flow}: {delay:.6f} s after {start:.3f} s", delay)
     return check
 
 
@@ -109,6 +111,22 @@ def check_delivery_ratio(history: History, timeline: Timeline, flows: list[Flow]
             BEFORE_FAULT_S, AFTER_FAULT_S)))
     return [check_loss("P8 99.9% arrive without a path fault", without_fault),
             check_loss("C2 99.9% arrive while other relays fail", beside_fault)]
+
+
+def check_drains(timeline: Timeline, flows: list[Flow]) -> Check:
+    """Each flow on clean links is one case per drain that no other fault of a path overlaps."""
+    check = Check("A drain loses no packet")
+    outages = timeline.get_relay_outages(1) + [
+        (fault.start, fault.end) for fault in timeline.get_faults("link_loss", "link_delay")]
+    for drain in timeline.get_faults("drain"):
+        if has_overlap(outages, drain.start - AFTER_FAULT_S, drain.end):
+            continue
+        outside = [(-math.inf, drain.start - BEFORE_FAULT_S), (drain.end, math.inf)]
+        for flow in (flow for flow in flows if flow.has_clean_links):
+            for send_times, delivery_times in flow.iterate_expected_packets(outside):
+                lost = send_times[np.isnan(delivery_times)]
+                check.add_case(not len(lost), f"{flow}: {len(lost)} from {lost[:1]} s", len(lost))
+    return check
 
 
 def check_loss(name: str, flows: list[tuple[Flow, list[Interval]]]) -> Check:

@@ -28,6 +28,11 @@ class Timeline:
     def __init__(self, history: History) -> None:
         nodes = history.events["node"]
         self.relays: set[Process] = {node["name"] for node in nodes if node["role"] == "relay"}
+        self.gateways: set[Process] = {node["name"] for node in nodes if node["role"] == "gateway"}
+        self.media_nodes = self.relays | self.gateways
+        self._browsers = set(filter(history.uses_webrtc, history.participants))
+        # By node, the first node of its machine. Only machines that fail as a whole are known.
+        self._machines: dict[Process, Process] = {}
         self.replicas: dict[Process, int] = {
             node["name"]: node["site"] for node in nodes if node["role"] == "directory"}
         self.majority_size = len(history.scenario["directory"]["replica_sites"]) // 2 + 1
@@ -66,7 +71,10 @@ class Timeline:
         return self.majority_size <= len({site for replica, site in self.replicas.items()
                                           if self.can_exchange(process, replica, time)})
 
-    def has_directory(self, participant: int, time: float) -> bool:
+    def has_directory(self, participant: Process, time: float) -> bool:
+        if participant in self._browsers:
+            return any(self.can_exchange(participant, gateway, time)
+                       and self.has_directory(gateway, time) for gateway in self.gateways)
         return self.reaches_majority(participant, time) and any(
             self.can_exchange(participant, replica, time) and self.reaches_majority(replica, time)
             for replica in self.replicas)
@@ -76,25 +84,30 @@ class Timeline:
                    for relay in self.relays)
 
     def get_failed_relays(self, time: float) -> set[Process]:
-        """A partition fails the relay that is alone on its side, or else every relay it names."""
-        failed = {relay for relay in self.relays if not self.is_running(relay, time)}
+        """Includes gateways. A partition fails the one that is alone on its side, or else all."""
+        nodes = self.media_nodes
+        failed = {relay for relay in nodes if not self.is_running(relay, time)}
         for fault in self.get_faults("partition", *SLOW_RELAY_ACTIONS):
             if fault.start <= time < fault.end:
                 sides = [fault.targets, fault.side_b]
-                single = [side for side in sides if len(side) == 1 and side <= self.relays]
-                failed |= single[0] if single else (fault.targets | fault.side_b) & self.relays
+                single = [side for side in sides if len(side) == 1 and side <= nodes]
+                failed |= single[0] if single else (fault.targets | fault.side_b) & nodes
         return failed
 
     def get_relay_outages(self, min_relay_count: int,
                           relays: frozenset[Process] | None = None) -> list[Interval]:
-        """Returns when at least `min_relay_count` of `relays`, or of all relays, had failed."""
+        """Returns when at least `min_relay_count` of `relays`, or of all relays and gateways, had
+        failed. The nodes of one machine count as one."""
         return [interval for interval, failed in self._relay_failures
-                if len(failed & (relays or self.relays)) >= min_relay_count]
+                if len({self._machines.get(node, node)
+                        for node in failed & (relays or self.media_nodes)}) >= min_relay_count]
 
     def _apply_step(self, step: Json, event: Json) -> None:
         time, action = event["time"], step["action"]
         targets, side_b = ({*event[side]["nodes"], *event[side]["participants"]}
                            for side in ("target", "side_b"))
+        if step.get("target", {}).get("type") == "relay_machine":
+            self._machines |= dict.fromkeys(targets, event["target"]["nodes"][0])
         if action == "heal":
             healed = next(each for each in self.faults
                           if each.step.get("id") == step["target"]["fault"])
@@ -109,7 +122,7 @@ class Timeline:
             self._end_downtime(targets, time)
         end = math.inf
         if action == "host_stall":
-            targets, end = self.relays, time + step["pause_ms"] / 1000 + HOST_RECOVERY_S
+            targets, end = self.media_nodes, time + step["pause_ms"] / 1000 + HOST_RECOVERY_S
             for participant in self._participants:
                 self.downtime[participant].append((time, end))
         self.faults.append(Fault(step, time, end, targets, side_b, event["hops"]))

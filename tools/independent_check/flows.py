@@ -34,6 +34,8 @@ class Flow:
     is_continuous: bool
     # Every relay that ever carried the sender's uplink or the receiver's downlink.
     relays: frozenset[str]
+    # Whether either end uses WebRTC.
+    has_browser: bool
 
     def select_packets(self, period: Interval) -> tuple[Array, Array]:
         """Returns the send and delivery times of the packets sent in `period`."""
@@ -113,7 +115,8 @@ def build_flow(history: History, timeline: Timeline, sender: Incarnation, receiv
                 get_expected_periods(timeline, sender, receiver), has_clean_links, is_video,
                 is_continuous,
                 frozenset([*history.relay_use_periods[sender.participant, True],
-                           *history.relay_use_periods[receiver.participant, False]]))
+                           *history.relay_use_periods[receiver.participant, False]]),
+                any(history.uses_webrtc(each.participant) for each in (sender, receiver)))
 
 
 def build_flows(history: History, timeline: Timeline) -> tuple[list[Flow], list[tuple[int, ...]]]:

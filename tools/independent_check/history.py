@@ -80,14 +80,29 @@ class History:
             self.relay_use_periods[key].setdefault(event["relay"], []).append(
                 (event["time"], end_times.get(key, math.inf)))
             end_times[key] = event["time"]
+        self._add_gateway_use()
+
+    def uses_webrtc(self, participant: int) -> bool:
+        return bool(self.participants[participant].get("uses_webrtc"))
 
     def get_home_link(self, participant: int) -> Json:
         classes: list[Json] = self.scenario["home_links"]["classes"]
-        return classes[int(self.participants[participant]["home_link_class"])]
+        return {"loss_percent": 0} | classes[int(self.participants[participant]["home_link_class"])]
 
     def get_media_profile(self, participant: int) -> Json:
         media: dict[str, Json] = self.scenario["media"]
         return media[sorted(media)[self.participants[participant]["media_profile"]]]
+
+    def _add_gateway_use(self) -> None:
+        """A gateway counts as a relay. So does each of its preferred relays, as it may use any."""
+        end_times: dict[int, float] = {}
+        for event in reversed(self.events["gateway_use"]):
+            participant = event["participant"]
+            for name in (event["gateway"], *event["relays"]) if event["gateway"] else ():
+                for is_uplink in (False, True):
+                    self.relay_use_periods[participant, is_uplink].setdefault(name, []).append(
+                        (event["time"], end_times.get(participant, math.inf)))
+            end_times[participant] = event["time"]
 
     def _attach_events(self) -> None:
         requests: dict[tuple[int, int], Request] = {}

@@ -20,15 +20,43 @@ CONNECTIVITY_STEP_S = 0.02
 
 
 def iterate_saved(history: History) -> Iterator[tuple[Incarnation, Request, Json]]:
+    """A browser's filter is acknowledged by its gateway alone, so it is no saved change."""
     for incarnation in history.incarnations.values():
+        is_browser = history.uses_webrtc(incarnation.participant)
         for request in incarnation.requests:
-            if outcome := request.find_outcome("saved"):
+            outcome = request.find_outcome("saved")
+            if outcome and not (is_browser and request.kind.startswith("source_")):
                 yield incarnation, request, outcome
+
+
+def infer_leave_versions(history: History, rosters: dict[int, list[Json]]) -> None:
+    """A browser's leave has no version. It gets that of the first later roster without the member,
+    or of the final record."""
+    for incarnation, request, outcome in iterate_saved(history):
+        if request.kind == "leave" and not outcome["version"] and (join := incarnation.join):
+            outcome["version"] = min(
+                (roster["version"] for roster in rosters[incarnation.call]
+                 if roster["type"] == "final_call" or roster["version"] > join["version"]
+                 and join["member"] not in get_members(roster)), default=0) or math.inf
 
 
 def get_members(roster: Json) -> dict[int, tuple[int, frozenset[int]]]:
     return {member["member"]: (member["participant"], frozenset(member["excluded_sources"]))
             for member in roster["members"]}
+
+
+def has_filters(history: History, roster: Json) -> bool:
+    """A browser's roster has only its own filter, and has it before it is saved."""
+    return roster["type"] == "final_call" or not history.uses_webrtc(
+        history.incarnations[roster["incarnation"]].participant)
+
+
+def is_same_roster(history: History, *rosters: Json) -> bool:
+    compares_filters = all(has_filters(history, roster) for roster in rosters)
+    first, second = ((roster["call_id"], {member: entry if compares_filters else entry[0]
+                                          for member, entry in get_members(roster).items()})
+                     for roster in rosters)
+    return first == second
 
 
 def collect_rosters(history: History, check: Check) -> dict[int, list[Json]]:
@@ -41,7 +69,7 @@ def collect_rosters(history: History, check: Check) -> dict[int, list[Json]]:
         first = first_sightings.setdefault((call, roster["version"]), roster)
         members = get_members(roster)
         identity_count = len({participant for participant, _ in members.values()})
-        check.add_case(members == get_members(first) and roster["call_id"] == first["call_id"]
+        check.add_case(is_same_roster(history, roster, first)
                        and len(roster["members"]) == identity_count <= MAX_MEMBER_COUNT,
                        f"call {call} version {roster['version']} at {roster['time']:.3f} s")
         if first is roster or is_final:
@@ -102,7 +130,7 @@ def check_durability(history: History, timeline: Timeline,
                 is_correct = (entry is not None and entry["participant"] == incarnation.participant
                               or incarnation.end < roster["time"]
                               or has_expired(timeline, incarnation, later_rosters))
-            elif entry and roster["time"] <= superseded_time:
+            elif entry and roster["time"] <= superseded_time and has_filters(history, roster):
                 is_excluded = request.source in entry["excluded_sources"]
                 is_correct = is_excluded == (request.kind == "source_leave")
             else:
@@ -178,6 +206,8 @@ def check_propagation(history: History, timeline: Timeline) -> list[Check]:
         has_media = any(history.get_media_profile(each.participant)[stream]
                         for each in members for stream in ("audio", "video"))
         for member in members:
+            if request.kind.startswith("source_") and history.uses_webrtc(member.participant):
+                continue  # Its gateway applies the filter, and the history lacks that time.
             end = min(get_apply_time(member, outcome["version"]), member.get_last_time(), run_end)
             wait = end - start
             if wait > APPLY_LIMIT_S:
@@ -204,7 +234,9 @@ def check_refusals(history: History, rosters: dict[int, list[Json]]) -> Check:
             outcomes = [request.find_outcome("saved") for requester, request in joins
                         if requester == participant and request.time <= time]
             check.add_case(
+                # A browser repeats a join whose outcome is unknown, and gets another member id.
                 any(not saved or not saved["member"]
+                    or history.uses_webrtc(participant) and time <= saved["time"]
                     or (saved["call_id"], saved["member"]) == (call_id, member)
                     for saved in outcomes),
                 f"participant {participant} is member {member} of call {call} at {time:.3f} s")
@@ -215,6 +247,8 @@ def check_responses(history: History, timeline: Timeline) -> Check:
     check = Check("P8 join has an outcome in 3 s")
     run_end = history.scenario["duration_s"] + DRAIN_S
     for incarnation in history.incarnations.values():
+        if history.uses_webrtc(incarnation.participant):
+            continue  # It tries several gateways before it reports an outcome.
         for request in incarnation.requests:
             deadline = request.time + RESPONSE_LIMIT_S
             if (request.kind == "join" and deadline < min(incarnation.end, run_end) and not
@@ -228,6 +262,7 @@ def check_responses(history: History, timeline: Timeline) -> Check:
 def check_membership(history: History, timeline: Timeline) -> list[Check]:
     agreement = Check("P1 one valid roster per version")
     rosters = collect_rosters(history, agreement)
+    infer_leave_versions(history, rosters)
     return [agreement, check_durability(history, timeline, rosters),
             *check_acknowledgements(history, timeline, rosters),
             *check_incarnations(history, timeline, rosters), *check_propagation(history, timeline),

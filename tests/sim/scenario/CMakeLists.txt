@@ -19,10 +19,7 @@ foreach(fault_file IN LISTS fault_files)
   listcast_add_scenario_test(faults/${stem} --call-count 12)
 endforeach()
 listcast_add_scenario_test(every-action)
-# The independent checker knows no gateways.
-add_test(NAME scenario.webrtc-faults COMMAND listcast-sim
-  --scenario ${PROJECT_SOURCE_DIR}/scenarios/webrtc-faults.json)
-set_tests_properties(scenario.webrtc-faults PROPERTIES LABELS scenario)
+listcast_add_scenario_test(webrtc-faults)
 # These faults nearly stop home links.
 listcast_add_scenario_test(shared-link-faults EXCLUDE P5 "C5 offered")
 listcast_add_scenario_test(stability/link-stall EXCLUDE P5 "P8 99.9%")

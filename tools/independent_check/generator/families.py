@@ -1,5 +1,5 @@
 """Each family is one kind of acceptance test, with the limits that the requirements set for it."""
-from . import faults
+from . import faults, gateway_families
 from .builder import ScenarioBuilder
 from .faults import select_participants
 
@@ -318,4 +318,4 @@ FAMILIES = {build.__name__.removeprefix("build_").replace("_", "-"): build for b
     build_no_media, build_idle_site_failure, build_link_loss, build_small_losses, build_overload,
     build_lossy_home_links, build_slow_home_links, build_fallback, build_client_faults,
     build_overlapping_faults, build_shaped_fallback, build_shaped_failover, build_muted_members,
-    build_restored_backups, build_stalled_relay)}
+    build_restored_backups, build_stalled_relay, *gateway_families.BUILDERS)}
