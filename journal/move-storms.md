@@ -21,7 +21,22 @@ The second rule delayed a page whose next gateway lost its relays 3 s after the 
 | A timeout from the measured stalls of both connections | A page closes the connection that it leaves, and so never sees that stall end. |
 | A token bucket of moves | Any rate that serves failures 5 s apart is the storm's own rate. |
 
-The level resets after 4 s without a fault, and falls by one every 20 s, so a page can still escape to a healthy gateway. A real failure during such a period costs up to 2 s more. That is a regression: in `stability/failure-between-stalls.json`, the gap rose from 0.46 to 2.46 s.
+The level resets after 4 s without a fault, and falls by one every 20 s, so a page can still escape to a healthy gateway.
+
+## A failure after stalls
+
+With one level, a real failure during such a period cost up to 2 s more: in `stability/failure-between-stalls.json`, the gap rose from 0.46 to 2.46 s. There, the stalls stop both connections, and the page
+reacts with new connections. The failure stops only one, and the page has a standby that works. So **only earlier moves now delay a move**, while every reaction delays a new connection. The gap is 0.46 s again.
+
+| Rule, in the reproduction with [standbys in near sites](standby-in-another-site.md) | Moves | In the last 10 s |
+|---|---|---|
+| Before both changes | 275 | 4 |
+| A level for each kind of reaction, and 0.4 s as the first wait | 463 | 9 |
+| A level of all reactions and one of those that ended in a move, and 0.5 s (**chosen**) | 435 | 9 |
+
+Each page still reacts twice without a wait. With a standby in another site, both reactions are moves; before, most were new connections, which cost more and were not counted.
+After two moves in a row a failure takes 0.5 s longer, which audio's second allows. After a third it takes longer than that: the page has then left three gateways within seconds, the last after 0.9 s of silence, and cannot tell the next stall from a failure.
+Swapping the two connections' roles would make moves cheap enough to need no wait. It was not built, because the old connection's receivers have been stopped, and its streams have packets in flight.
 
 ## A flood of joins
 

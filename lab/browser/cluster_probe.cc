@@ -31,40 +31,47 @@ void ClusterProbe::poll_socket(TimePoint now) {
   }
 }
 
-void Failback::handle_departure(TimePoint now, const std::string& url) {
+void Failback::handle_departure(TimePoint now, std::vector<std::string> urls,
+                                const std::string& site) {
   move_deadline_.reset();
-  if (!home_url_.empty()) return;
-  home_url_ = url;
+  if (!home_urls_.empty()) return;
+  home_urls_ = std::move(urls);
+  home_site_ = site;
   schedule_probe(now);
 }
 
-std::string Failback::take_target_url(TimePoint now, const std::string& active_url,
+std::string Failback::take_target_url(TimePoint now, const GatewayEntry& active,
                                       const std::string& record) {
-  if (home_url_ == active_url) home_url_.clear();
-  if (home_url_.empty()) {
+  if (!home_urls_.empty() && home_urls_.front() == active.url) home_urls_.clear();
+  if (home_urls_.empty()) {
     probe_.reset();
     return {};
   }
-  poll_probe(now);
+  poll_probe(now, active.site == home_site_, record);
   if (move_deadline_ && (!is_anybody_speaking || now >= *move_deadline_)) {
     move_deadline_.reset();
-    return home_url_;
+    return target_url_;
   }
   if (now < probe_time_) return {};
   delay_ = std::min(2 * delay_, kMaxFailbackDelay);
   schedule_probe(now);
-  probe_.emplace(now, page_.network, home_url_, record);
+  probe_.emplace(now, page_.network, home_urls_.front(), record);
   return {};
 }
 
-void Failback::poll_probe(TimePoint now) {
+void Failback::poll_probe(TimePoint now, bool is_in_home_site, const std::string& record) {
   if (!probe_) return;
   probe_->poll_socket(now);
   if (probe_->is_pending()) return;
   const nlohmann::json result = probe_->get_result();
+  const std::string url = probe_->get_url();
   probe_.reset();
-  if (result.value("reaches_cluster", false) && result.value("has_room", false))
+  if (result.value("reaches_cluster", false) && result.value("has_room", false)) {
+    target_url_ = url;
     move_deadline_ = now + kMaxPauseWait;
+  } else if (!is_in_home_site && url != home_urls_.back()) {
+    probe_.emplace(now, page_.network, home_urls_.back(), record);
+  }
 }
 
 void Failback::schedule_probe(TimePoint now) {

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/time.h"
+#include "lab/browser/gateway_list.h"
 #include "lab/browser/network.h"
 
 namespace listcast::browser {
@@ -28,26 +29,30 @@ class ClusterProbe {
   nlohmann::json result_ = nlohmann::json::object();
 };
 
-// Returns a session to the gateway that it had to leave first, once that works and has room.
+// Returns a session to the gateway that it had to leave first, once that works and has room. From
+// another site, it also returns to the next gateway of that one's site.
 class Failback {
  public:
   // `page` outlives the object.
   explicit Failback(Page& page) : page_(page) {}
 
-  void handle_departure(TimePoint now, const std::string& url);
+  // `urls` are those of GatewayList::list_home_urls for the gateway, which is in `site`.
+  void handle_departure(TimePoint now, std::vector<std::string> urls, const std::string& site);
   // Called in each tick with media. Returns the gateway to move to once, and otherwise "".
-  std::string take_target_url(TimePoint now, const std::string& active_url,
-                              const std::string& record);
+  std::string take_target_url(TimePoint now, const GatewayEntry& active, const std::string& record);
 
   bool is_anybody_speaking = false;
 
  private:
-  void poll_probe(TimePoint now);
+  void poll_probe(TimePoint now, bool is_in_home_site, const std::string& record);
   void schedule_probe(TimePoint now);
 
   Page& page_;
-  // Empty while the session is there.
-  std::string home_url_;
+  // Empty while the session is at the first.
+  std::vector<std::string> home_urls_;
+  std::string home_site_;
+  // Of move_deadline_.
+  std::string target_url_;
   TimePoint probe_time_ = kNever;
   Duration delay_ = 40s;
   std::optional<ClusterProbe> probe_;

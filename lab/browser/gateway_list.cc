@@ -84,6 +84,28 @@ std::vector<std::string> GatewayList::list_available_urls(TimePoint now, bool is
   return urls;
 }
 
+std::string GatewayList::select_standby_url(TimePoint now,
+                                            const std::vector<std::string>& urls) const {
+  const auto has_failed = [now](const auto& times, const std::string& key) {
+    return get_failure_time(times, key, now) != TimePoint::min();
+  };
+  for (const std::string& site : standby_sites_) {
+    if (has_failed(site_doubt_times_, site)) continue;
+    for (const std::string& url : urls) {
+      if (get_site(url) == site && !has_failed(gateway_failure_times_, url)) return url;
+    }
+  }
+  return urls.at(0);
+}
+
+std::vector<std::string> GatewayList::list_home_urls(TimePoint now, const std::string& url) const {
+  const GatewayEntry home = get_entry(url);
+  for (const GatewayEntry& entry : rank_entries(now)) {
+    if (entry.site == home.site && entry.url != url) return {url, entry.url};
+  }
+  return {url};
+}
+
 std::vector<std::string> GatewayList::list_urls_across_sites(TimePoint now) const {
   return interleave_sites(rank_entries(now));
 }
@@ -99,7 +121,7 @@ std::string GatewayList::get_site(const std::string& url) const {
 
 void GatewayList::demote_site(TimePoint now, const std::string& url) {
   demote_gateway(now, url);
-  group_failure_times_[get_site(url)] = now;
+  site_doubt_times_[get_site(url)] = group_failure_times_[get_site(url)] = now;
 }
 
 void GatewayList::add_failure(TimePoint now, const std::string& url) {
@@ -112,6 +134,7 @@ void GatewayList::add_failure(TimePoint now, const std::string& url) {
     group_failure_times_[is_same_machine ? entry.get_machine_key() : entry.site] = now;
   }
   demote_gateway(now, url);
+  site_doubt_times_[entry.site] = now;
 }
 
 void GatewayList::remove_gateway(const std::string& url) {
@@ -152,6 +175,7 @@ void GatewayList::adopt_gateways(const nlohmann::json& message) {
   const Announcement announcement = parse_announcement(message);
   const GatewayEntry& sender = announcement.sender;
   entries_ = announcement.entries;
+  standby_sites_ = message.value("standby_sites", std::vector<std::string>{});
   std::ranges::stable_sort(entries_, {}, [&](const GatewayEntry& entry) {
     return std::tuple(entry.url == sender.url, entry.site != sender.site,
                       entry.get_machine_key() == sender.get_machine_key());

@@ -35,6 +35,11 @@ class GatewayList {
   std::vector<std::string> list_urls(TimePoint now) const;
   // The same without the gateways that have asked for a later retry.
   std::vector<std::string> list_available_urls(TimePoint now, bool is_urgent) const;
+  // Returns the best of `urls` in the first standby site without a recent failure, or else the
+  // first of `urls`.
+  std::string select_standby_url(TimePoint now, const std::vector<std::string>& urls) const;
+  // Returns `url`, and the best other gateway of its site, if there is one.
+  std::vector<std::string> list_home_urls(TimePoint now, const std::string& url) const;
   std::vector<std::string> list_urls_across_sites(TimePoint now) const;
   GatewayEntry get_entry(const std::string& url) const;
   std::string get_site(const std::string& url) const;
@@ -71,6 +76,10 @@ class GatewayList {
   std::map<std::string, TimePoint> gateway_failure_times_;
   // By site, and by the key of a machine.
   std::map<std::string, TimePoint> group_failure_times_;
+  // By site, of its latest failure that it may share.
+  std::map<std::string, TimePoint> site_doubt_times_;
+  // As the active gateway has named them.
+  std::vector<std::string> standby_sites_;
   std::map<std::string, Retry> retries_;
   std::set<std::string> removed_urls_;
 };

@@ -13,27 +13,36 @@ constexpr Duration kDecayInterval = 20s;
 
 }  // namespace
 
-bool MoveDamper::allows_reaction(TimePoint now, const Liveness& active) {
+bool MoveDamper::allows_reaction(TimePoint now, const Liveness& active, Reaction reaction) {
   if (!active.is_established || !(active.is_suspect(now) || active.health == "no_relay")) {
     fault_.reset();
     return true;
   }
   if (!fault_) {
-    if (now - last_fault_time_ >= kCalmDuration) level_ = 0;
-    if (now - level_time_ >= kDecayInterval) set_level(now, level_ - 1);
-    fault_ = {now + kWaits[level_]};
+    for (Level* level : {&reaction_level_, &move_level_}) {
+      if (now - last_fault_time_ >= kCalmDuration) level->value = 0;
+      if (now - level->change_time >= kDecayInterval) level->set_value(now, level->value - 1);
+    }
+    fault_ = {now};
   }
   last_fault_time_ = now;
-  return now >= fault_->reaction_time;
+  const Level& level = reaction == Reaction::kMove ? move_level_ : reaction_level_;
+  return fault_->has_reaction || now - fault_->start_time >= kWaits[level.value];
 }
 
 void MoveDamper::add_reaction(TimePoint now) {
-  if (fault_ && !std::exchange(fault_->has_reaction, true)) set_level(now, level_ + 1);
+  if (fault_ && !std::exchange(fault_->has_reaction, true))
+    reaction_level_.set_value(now, reaction_level_.value + 1);
 }
 
-void MoveDamper::set_level(TimePoint now, int level) {
-  level_ = std::clamp<int>(level, 0, kWaits.size() - 1);
-  level_time_ = now;
+void MoveDamper::handle_move(TimePoint now) {
+  if (fault_ && fault_->has_reaction) move_level_.set_value(now, move_level_.value + 1);
+  fault_.reset();
+}
+
+void MoveDamper::Level::set_value(TimePoint now, int new_value) {
+  value = std::clamp<int>(new_value, 0, kWaits.size() - 1);
+  change_time = now;
 }
 
 }  // namespace listcast::browser

@@ -5,26 +5,35 @@
 
 namespace listcast::browser {
 
+// A move to a standby that works, or else a new connection.
+enum class Reaction : uint8_t { kMove, kConnection };
+
 // Delays the reaction to a fault that closely follows others.
 class MoveDamper {
  public:
   // Called in each tick, and before a reaction. Returns whether the page may react now.
-  bool allows_reaction(TimePoint now, const Liveness& active);
+  bool allows_reaction(TimePoint now, const Liveness& active, Reaction reaction);
   // The page has opened a connection or has moved because of the current fault.
   void add_reaction(TimePoint now);
   // The next fault is another connection's.
-  void handle_move() { fault_.reset(); }
+  void handle_move(TimePoint now);
 
  private:
+  struct Level {
+    void set_value(TimePoint now, int new_value);
+
+    int value = 0;
+    TimePoint change_time;
+  };
+
   struct Fault {
-    TimePoint reaction_time;
+    TimePoint start_time;
     bool has_reaction = false;
   };
 
-  void set_level(TimePoint now, int level);
-
-  int level_ = 0;
-  TimePoint level_time_;
+  // They count the recent reactions, and those that have ended in a move.
+  Level reaction_level_;
+  Level move_level_;
   TimePoint last_fault_time_;
   std::optional<Fault> fault_;
 };

@@ -22,6 +22,8 @@ constexpr Duration kMaxRetryInterval = 1s;
 constexpr Duration kMaxStandbyRetryInterval = 8s;
 // The pages of a failed gateway replace their standbys at random times within it.
 constexpr Duration kStandbyJitter = 1s;
+// The same if the other connection is in another site, since the whole site may have failed.
+constexpr Duration kRemoteStandbyJitter = 4s;
 constexpr Duration kJoinRetryTimeout = 30s;
 // A refusal costs a full gateway a connection, so its retry time counts once per this much waiting.
 constexpr Duration kJoinBackoffInterval = 2s;
@@ -138,6 +140,11 @@ bool Session::is_urgent() const {
          isolation_.is_ongoing(tick_time_);
 }
 
+bool Session::has_remote_standby() const {
+  return active_ && standby_ &&
+         gateways_.get_site(standby_->url) != gateways_.get_site(active_->url);
+}
+
 json Session::create_join_request() {
   if (record_.empty())
     return {{"type", "join"},
@@ -211,7 +218,7 @@ void Session::handle_message(const json& message) {
     // Until the record arrives, a failure leads to another join, and so to another member id.
     early_messages_.push_back(message);
   } else if (type == "draining") {
-    is_draining_ = true;
+    handle_drain_notice();
   } else if (type == "handover_ready") {
     complete_handover();
   } else if (message.at("type") == "error" && message["request"] == "hand_over") {
@@ -261,6 +268,16 @@ void Session::handle_isolation() {
   }
 }
 
+// A planned move has time for a new connection, which keeps the call in its site.
+void Session::handle_drain_notice() {
+  is_draining_ = true;
+  const std::string best_url = gateways_.list_urls(tick_time_).front();
+  if (has_remote_standby() && target_url_.empty() && best_url != active_->url &&
+      gateways_.get_site(best_url) == gateways_.get_site(active_->url)) {
+    standby_.reset();
+  }
+}
+
 void Session::handle_tick() {
   if (active_) active_->handle_tick();
   if (standby_) standby_->handle_tick();
@@ -304,12 +321,17 @@ void Session::check_timeouts() {
 }
 
 void Session::apply_policy() {
-  if (!active_ || record_.empty() || !damper_.allows_reaction(tick_time_, active_->liveness))
-    return;
+  if (!active_ || record_.empty()) return;
+  const Reaction reaction =
+      standby_ && !is_standby_provisional_ && standby_->liveness.is_established &&
+              !standby_->liveness.is_suspect(tick_time_) && !active_->liveness.is_uplink_silent
+          ? Reaction::kMove
+          : Reaction::kConnection;
+  if (!damper_.allows_reaction(tick_time_, active_->liveness, reaction)) return;
   if (partition_search_ && !partition_search_->is_ongoing(tick_time_)) partition_search_.reset();
   if (partition_search_ && target_url_.empty()) target_url_ = partition_search_->take_target_url();
   if (!is_urgent() && active_->is_joined)
-    target_url_ = failback_.take_target_url(tick_time_, active_->url, record_);
+    target_url_ = failback_.take_target_url(tick_time_, gateways_.get_entry(active_->url), record_);
   const bool has_target = !target_url_.empty();
   const FailoverAction action = policy_.select_action(tick_time_, active_->liveness,
                                                       standby_ ? &standby_->liveness : nullptr);
@@ -319,7 +341,8 @@ void Session::apply_policy() {
   } else if (action == FailoverAction::kReplaceStandby) {
     const std::string standby_url = standby_ ? standby_->url : "";
     const bool is_standby_heard = standby_ && !standby_->liveness.is_suspect(tick_time_);
-    if (standby_ && !is_standby_heard) gateways_.add_failure(tick_time_, standby_url);
+    if (standby_ && !is_standby_heard && !has_remote_standby())
+      gateways_.add_failure(tick_time_, standby_url);
     target_url_.clear();
     standby_.reset();
     failure_count_ = 0;
@@ -360,7 +383,8 @@ void Session::compare_health() {
     active_->send_message({{"type", "heartbeat"}});
     standby_->send_message({{"type", "heartbeat"}});
   }
-  if (action != HealthAction::kMove || !damper_.allows_reaction(tick_time_, active_->liveness))
+  if (action != HealthAction::kMove ||
+      !damper_.allows_reaction(tick_time_, active_->liveness, Reaction::kMove))
     return;
   damper_.add_reaction(tick_time_);
   fail_connection(active_, "media_unreachable");
@@ -369,7 +393,7 @@ void Session::compare_health() {
 // The cause is probably at this end, and the gateways that have worked are the nearest. Otherwise
 // the silence of both connections means the loss of their site.
 void Session::open_provisional_standby(const std::string& old_url, bool is_heard) {
-  const std::string lost_site = is_heard ? "" : gateways_.get_site(old_url);
+  const std::string lost_site = is_heard || old_url.empty() ? "" : gateways_.get_site(active_->url);
   std::vector<std::string> urls = gateways_.list_urls_across_sites(tick_time_);
   std::ranges::stable_sort(urls, {}, [&](const std::string& url) {
     return std::tuple(!is_heard || url != old_url, url != active_->url,
@@ -397,7 +421,7 @@ void Session::open_connections() {
   std::vector<std::string> urls = gateways_.list_available_urls(tick_time_, is_urgent());
   if (active_ && !is_suspect) std::erase(urls, active_->url);
   if (urls.empty()) return;
-  if (!is_urgent()) urls.resize(1);
+  if (!is_urgent()) urls = {gateways_.select_standby_url(tick_time_, urls)};
   if (active_) return open_standby(std::move(urls));
   const json request = create_join_request();
   Connection connection =
@@ -410,8 +434,12 @@ void Session::open_standby(std::vector<std::string> urls, size_t initial_count) 
   standby_renewal_time_ = tick_time_ + kStandbyRenewalInterval;
   is_standby_provisional_ = false;
   standby_.reset();
-  standby_ = create_connection({std::move(urls), kUrgentStagger, initial_count},
-                               {{"type", "standby"}, {"record", record_}, {"urgent", is_urgent()}});
+  json request{{"type", "standby"}, {"record", record_}, {"urgent", is_urgent()}};
+  if (const std::string site = gateways_.get_site(active_->url);
+      gateways_.get_site(urls.front()) != site)
+    request["active_site"] = site;
+  standby_ =
+      create_connection({std::move(urls), kUrgentStagger, initial_count}, std::move(request));
 }
 
 Duration Session::extend_retry_delay(Duration delay) const {
@@ -434,13 +462,16 @@ void Session::schedule_retry() {
 
 void Session::fail_connection(Connection& connection, const std::string& code, bool is_handover) {
   const bool was_active = connection == active_;
+  const bool is_gateway_code = is_among(code, {"draining", "gateway_full", "superseded"});
+  const Duration jitter =
+      has_remote_standby() && !is_gateway_code ? kRemoteStandbyJitter : kStandbyJitter;
   Connection failed = std::move(connection);
   // The gateway keeps a member whose record it has sent, although that may never have arrived.
   if (!failed->open_join.is_null()) failed->send_message(create_join_cancellation());
-  if (is_among(code, {"draining", "gateway_full", "superseded"})) {
-    gateways_.demote_gateway(tick_time_, failed->url);
-  } else {
+  if (!is_gateway_code) {
     gateways_.add_failure(tick_time_, failed->url);
+  } else if (!is_handover || is_draining_) {
+    gateways_.demote_gateway(tick_time_, failed->url);
   }
   if (failed->retry_delay) {
     gateways_.postpone_gateway(failed->url, tick_time_ + extend_retry_delay(*failed->retry_delay),
@@ -448,7 +479,7 @@ void Session::fail_connection(Connection& connection, const std::string& code, b
     if (!announcement_.is_null() && record_.empty()) gateways_.add_gateways(announcement_);
   }
   announcement_ = nullptr;
-  if (!record_.empty()) standby_time_ = tick_time_ + page_.random.draw_duration(0s, kStandbyJitter);
+  if (!record_.empty()) standby_time_ = tick_time_ + page_.random.draw_duration(0s, jitter);
   target_url_.clear();
   if (!was_active) {
     ++failure_count_;
@@ -457,7 +488,8 @@ void Session::fail_connection(Connection& connection, const std::string& code, b
   // The standby's failures must not delay the replacement of a connection that has worked.
   if (failed->is_joined && failed->liveness.is_established) {
     failure_count_ = 0;
-    failback_.handle_departure(tick_time_, failed->url);
+    failback_.handle_departure(tick_time_, gateways_.list_home_urls(tick_time_, failed->url),
+                               gateways_.get_site(failed->url));
   }
   listener_.handle_gateway_change("");
   early_messages_.clear();
@@ -466,7 +498,7 @@ void Session::fail_connection(Connection& connection, const std::string& code, b
   isolation_.handle_move();
   partition_search_.reset();
   policy_ = {};
-  damper_.handle_move();
+  damper_.handle_move(tick_time_);
   if (record_.empty()) return handle_failed_join(*failed, code);
   if (predecessor_ && !failed->is_joined && code == "draining") {
     // The standby had ended before `resume` arrived, so the predecessor still is the member.

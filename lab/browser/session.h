@@ -77,6 +77,8 @@ class Session {
 
   // Whether the call's media depends on the next connection.
   bool is_urgent() const;
+  // Whether the two connections are in different sites.
+  bool has_remote_standby() const;
   nlohmann::json create_join_request();
   nlohmann::json create_leave_request();
   Connection create_connection(const Candidates& candidates, nlohmann::json request);
@@ -86,6 +88,7 @@ class Session {
   void handle_message(const nlohmann::json& message);
   void adopt_record(const std::string& record);
   void handle_isolation();
+  void handle_drain_notice();
 
   void handle_tick();
   void send_heartbeat(bool is_due);

@@ -65,7 +65,8 @@ std::optional<std::string> Admission::find_overload() const {
 }
 
 std::optional<Admission::Refusal> Admission::check_request(RequestClass request_class,
-                                                           size_t waiting_job_count) const {
+                                                           size_t waiting_job_count,
+                                                           RemoteSite site) const {
   // A member that resumes needs only its audio to fit.
   if (request_class == RequestClass::kJoin || is_audio_late()) {
     if (const auto overload = find_overload())
@@ -76,10 +77,17 @@ std::optional<Admission::Refusal> Admission::check_request(RequestClass request_
     reservation += estimate_undescribed_member() * state_.undescribed_count;
     if (auto reason = find_join_obstacle(reservation))
       return Refusal{std::move(*reason), !find_join_obstacle({})};
-  } else if (request_class == RequestClass::kStandby &&
-             predict_failover_load(0, state_.standby_count + 1) > kMaxStandbyFailoverLoad) {
-    return Refusal{fmt::format("the gateway has no processor time for more than {} standbys",
-                               state_.standby_count)};
+  } else if (request_class == RequestClass::kStandby) {
+    const auto& remote_counts = state_.remote_standby_counts;
+    const size_t count = !site                           ? state_.local_standby_count
+                         : remote_counts.contains(*site) ? remote_counts.at(*site)
+                                                         : 0;
+    if (predict_failover_load(0, site ? count + 1 : count_machine_failovers(count + 1)) >
+        kMaxStandbyFailoverLoad) {
+      return Refusal{fmt::format(
+          "the gateway has no processor time for more than {} standbys from the browser's site",
+          count)};
+    }
   }
   if (waiting_job_count < kMaxWaitingJobCount) return std::nullopt;
   return Refusal{fmt::format("{} handshake steps are waiting at the gateway", waiting_job_count),
@@ -87,8 +95,7 @@ std::optional<Admission::Refusal> Admission::check_request(RequestClass request_
 }
 
 double Admission::get_limit_utilization(double connection_share) const {
-  const double failover_load =
-      predict_failover_load(0, std::max(state_.standby_count, state_.member_count));
+  const double failover_load = predict_failover_load(0, count_worst_failovers());
   return std::max(
       state_.load.utilization.total,
       kMaxJoinUtilization * std::max(connection_share, failover_load / kMaxJoinFailoverLoad));
@@ -111,13 +118,24 @@ Utilization Admission::estimate_undescribed_member() const {
   return {std::max(assumed.total, mean.total), std::max(assumed.audio, mean.audio)};
 }
 
-double Admission::predict_failover_load(double reserved_utilization, size_t standby_count) const {
+double Admission::count_machine_failovers(size_t standby_count) const {
+  return state_.peer_count == 0 ? 0 : static_cast<double>(standby_count) / state_.peer_count;
+}
+
+double Admission::count_worst_failovers() const {
+  // The standbys of the other gateways' newest members have yet to arrive.
+  double count = count_machine_failovers(std::max(state_.local_standby_count, state_.member_count));
+  for (const auto& [site, standby_count] : state_.remote_standby_counts)
+    count = std::max<double>(count, standby_count);
+  return count;
+}
+
+double Admission::predict_failover_load(double reserved_utilization, double failover_count) const {
   const double own_load = state_.load.utilization.audio + reserved_utilization;
-  if (state_.peer_count == 0) return own_load;
   const double assumed_load = estimate_member(kAssumedCallSize, /*has_video=*/false).audio;
   const double member_load =
       (own_load + kAssumptionWeight * assumed_load) / (state_.member_count + kAssumptionWeight);
-  return own_load + member_load * standby_count / state_.peer_count;
+  return own_load + member_load * failover_count;
 }
 
 std::optional<std::string> Admission::find_join_obstacle(const Utilization& reservation) const {
@@ -127,9 +145,7 @@ std::optional<std::string> Admission::find_join_obstacle(const Utilization& rese
         "the gateway's members need {:.0f}% of its processor time; the limit is {:.0f}%",
         100 * utilization, 100 * kMaxJoinUtilization);
   }
-  // The standbys of the other gateways' newest members have yet to arrive.
-  const size_t standby_count = std::max(state_.standby_count, state_.member_count);
-  if (predict_failover_load(reservation.audio, standby_count) <= kMaxJoinFailoverLoad)
+  if (predict_failover_load(reservation.audio, count_worst_failovers()) <= kMaxJoinFailoverLoad)
     return std::nullopt;
   return fmt::format("the gateway has {} members, and keeps its other processor time for standbys",
                      state_.member_count);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 
@@ -27,13 +28,18 @@ class LoadReservation {
 // Decides which new connections fit a media thread (journal/gateway-admission.md). Sans-I/O.
 class Admission {
  public:
+  // The topology::SiteIndex of a standby's active gateway, unless that is in this gateway's site.
+  using RemoteSite = std::optional<uint16_t>;
+
   struct State {
     Load load;
     // The members that the VideoScheduler limits.
     size_t limited_member_count = 0;
     // Includes the joins that have started.
     size_t member_count = 0;
-    size_t standby_count = 0;
+    // Those whose active gateway is in this site, and the others by its site.
+    size_t local_standby_count = 0;
+    std::map<uint16_t, size_t> remote_standby_counts;
     // See count_standby_peers.
     size_t peer_count = 0;
     // What the new members will add to the measured load.
@@ -44,6 +50,10 @@ class Admission {
     // `weight` is that of the member's LoadReservation. The others in its call are assumed to send
     // video if it does.
     void reserve_load(double weight, size_t call_size, bool sends_video);
+    void add_standby(RemoteSite site) {
+      ++(site ? remote_standby_counts[*site] : local_standby_count);
+    }
+    bool has_standbys() const { return local_standby_count > 0 || !remote_standby_counts.empty(); }
   };
 
   struct Refusal {
@@ -68,13 +78,15 @@ class Admission {
   // Returns why the gateway sheds video or delays audio.
   std::optional<std::string> find_overload() const;
   // `waiting_job_count` is the result of HandshakeWorker::count_waiting_jobs for `request_class`.
-  std::optional<Refusal> check_request(RequestClass request_class, size_t waiting_job_count) const;
+  // `site` is that of a standby.
+  std::optional<Refusal> check_request(RequestClass request_class, size_t waiting_job_count,
+                                       RemoteSite site = {}) const;
   // Returns the share of the nearest limit of joins, scaled so that joins are refused at the same
   // value as for processor time. `connection_share` is that of the gateway's connections.
   double get_limit_utilization(double connection_share) const;
   // Both count a connection until the next set_state includes it.
   void add_member();
-  void add_standby() { ++state_.standby_count; }
+  void add_standby(RemoteSite site = {}) { state_.add_standby(site); }
 
   // Returns when a refused browser should ask again. Browsers that were refused together return one
   // by one.
@@ -84,8 +96,12 @@ class Admission {
   bool is_audio_late() const;
   // Returns what a member is expected to cost whose call and tracks are unknown.
   Utilization estimate_undescribed_member() const;
-  // Returns the audio utilization after the failure of one other gateway.
-  double predict_failover_load(double reserved_utilization, size_t standby_count) const;
+  // Returns how many of `standby_count` local standbys the failure of one machine activates.
+  double count_machine_failovers(size_t standby_count) const;
+  // Returns how many standbys the worst failure of one machine or one other site activates.
+  double count_worst_failovers() const;
+  // Returns the audio utilization once `failover_count` standbys have become active.
+  double predict_failover_load(double reserved_utilization, double failover_count) const;
   std::optional<std::string> find_join_obstacle(const Utilization& reservation) const;
 
   static constexpr size_t kMaxJoinsPerRound = 2;

@@ -188,7 +188,13 @@ std::optional<TurnAccess> BrowserSession::issue_turn_access() const {
 }
 
 GatewaysEvent BrowserSession::describe_gateways() const {
-  return {resources_.config->node.name, list_gateways(*resources_.config, call_name_)};
+  const GatewayConfig& config = *resources_.config;
+  const std::vector<topology::SiteIndex> standby_sites =
+      rank_standby_sites(config, call_name_, resources_.near_sites.list_sites(now_, config));
+  GatewaysEvent event{config.node.name, list_gateways(config, call_name_, standby_sites)};
+  for (const topology::SiteIndex site : standby_sites)
+    event.standby_sites.push_back(config.topology->get_config().sites[site].name);
+  return event;
 }
 
 HeartbeatEvent BrowserSession::create_heartbeat() const {

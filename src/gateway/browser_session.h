@@ -153,6 +153,8 @@ class BrowserSession final : MediaConnection::Handler,
   State state_ = State::kNew;
   // Of the join, verified or not, or of the resumption.
   std::string call_name_;
+  // Of a standby whose browser uses a gateway of another site.
+  Admission::RemoteSite remote_site_;
   // When the state became kNew or kClosed.
   TimePoint state_time_;
   // When the WebSocket opened, or else when the latest ConfirmJoinEvent was sent.

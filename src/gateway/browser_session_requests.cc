@@ -189,12 +189,12 @@ void BrowserSession::start_join() {
 std::optional<Admission::Refusal> BrowserSession::check_load(const ConnectionTable::Key& key,
                                                              RequestClass request_class) const {
   if (resources_.connections.has_member(key)) return std::nullopt;
-  return resources_.admission.check_request(request_class,
-                                            resources_.host.count_waiting_jobs(request_class));
+  return resources_.admission.check_request(
+      request_class, resources_.host.count_waiting_jobs(request_class), remote_site_);
 }
 
 void BrowserSession::add_to_admission_state(TimePoint now, Admission::State& state) const {
-  state.standby_count += is_standby();
+  if (is_standby()) state.add_standby(remote_site_);
   if (!client_ || (state_ != State::kJoining && state_ != State::kActive)) return;
   ++state.member_count;
   const double weight = reservation_.get_weight(now);
@@ -210,10 +210,12 @@ void BrowserSession::handle_request(const StandbyRequest& request) {
   require_state({State::kNew, State::kStandby});
   const RequestClass request_class =
       request.is_urgent ? RequestClass::kResumption : RequestClass::kStandby;
+  if (state_ == State::kNew && request.active_site != resources_.config->node.site)
+    remote_site_ = resources_.config->topology->find_site(request.active_site);
   record_expiry_ = admit_record(request.record, /*is_standby=*/true, request_class).expiry;
   if (state_ == State::kStandby) return;
   set_state(State::kStandby);
-  resources_.admission.add_standby();
+  resources_.admission.add_standby(remote_site_);
   const cluster::GatewayNode& node = resources_.config->node;
   send_event(StandbyReadyEvent{node.name, topology::hash_machine_name(node.get_machine())});
 }

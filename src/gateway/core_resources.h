@@ -9,6 +9,7 @@
 #include "gateway/health_monitor.h"
 #include "gateway/host.h"
 #include "gateway/ice_server.h"
+#include "gateway/near_site_monitor.h"
 #include "gateway/source_packet_cache.h"
 #include "gateway/timer_queue.h"
 #include "gateway/video_scheduler.h"
@@ -37,6 +38,7 @@ struct CoreResources {
   HoldPolicy hold_policy;
   Admission admission;
   HealthMonitor health{host, random};
+  NearSiteMonitor near_sites{host};
   VideoScheduler video;
   SourcePacketCache source_packets;
   std::map<std::string, std::weak_ptr<LocalCall>> calls;  // By name

@@ -129,9 +129,10 @@ void GatewayCore::measure_load(TimePoint now) {
                          .peer_count = standby_peer_count_};
   for (const auto& [id, session] : sessions_) session->add_to_admission_state(now, state);
   resources.admission.set_state(state);
+  resources.near_sites.handle_tick(now, *resources.config);
   const bool was_usable = resources.health.get_health(now) < Health::kSlow;
   resources.health.handle_tick(now, *resources.config,
-                               state.member_count + state.standby_count > 0);
+                               state.member_count > 0 || state.has_standbys());
   // The members of a call then move together, and need only one keyframe of each sender.
   if (was_usable && resources.health.get_health(now) == Health::kNoRelay) {
     for (const auto& [id, session] : sessions_) session->expedite_heartbeat();

@@ -203,8 +203,10 @@ Request read_request(json message, const std::string& type) {
   if (type == "cancel_join") return CancelJoinRequest{read_join(message)};
   if (type == "probe")
     return ProbeRequest{read_text(message, "record"), read_flag(message, "reads_roster", false)};
-  if (type == "standby")
-    return StandbyRequest{read_text(message, "record"), read_flag(message, "urgent", false)};
+  if (type == "standby") {
+    return StandbyRequest{read_text(message, "record"), read_flag(message, "urgent", false),
+                          message.contains("active_site") ? read_text(message, "active_site") : ""};
+  }
   if (type == "resume") return read_resumption(message);
   if (type == "hand_over") return HandoverRequest{};
   if (type == "offer") {

@@ -81,7 +81,8 @@ json describe(const ParticipantDescription& participant) {
 json describe(const GatewaysEvent& event) {
   return {{"type", "gateways"},
           {"gateway", event.gateway},
-          {"gateways", describe_gateways(event.gateways)}};
+          {"gateways", describe_gateways(event.gateways)},
+          {"standby_sites", event.standby_sites}};
 }
 
 json describe(const JoinedEvent& event) {

@@ -24,6 +24,8 @@ struct GatewaysEvent {
   std::string gateway;
   // Valid during SignalingSession::handle_event.
   std::vector<const cluster::GatewayNode*> gateways;
+  // The names of rank_standby_sites.
+  std::vector<std::string> standby_sites;
 };
 
 struct JoinedEvent {

@@ -44,6 +44,8 @@ struct StandbyRequest {
   std::string record;
   // Whether the browser moves as soon as this connection has media.
   bool is_urgent = false;
+  // The site of the browser's active gateway. Empty means this gateway's.
+  std::string active_site;
 };
 
 struct ResumeRequest {

@@ -1,4 +1,5 @@
 import { probeCluster } from "./cluster_probe.js";
+import type { GatewayList } from "./gateway_list.js";
 
 // Each delay is random, from half to one and a half times its mean, which doubles.
 const INITIAL_DELAY_MS = 40_000;
@@ -6,40 +7,51 @@ const MAX_DELAY_MS = 600_000;
 const MAX_PAUSE_WAIT_MS = 10_000;
 
 /**
- * Returns a room to the gateway that it had to leave first, once that works and has room. The new
+ * Returns a room to the gateway that it had to leave first, once that works and has room. From
+ * another site, it also returns to the next gateway of that one's site. The new
  * connection starts with an empty jitter buffer, so the move waits for a pause of the speech.
  */
 export class Failback {
   isAnybodySpeaking = false;
-  private homeUrl?: string;
+  private home?: { url: string; site: string; neighborUrl?: string };
   private probeTimeMs = Infinity;
   private delayMs = INITIAL_DELAY_MS;
   // Set while a return waits for a pause.
-  private moveDeadlineMs?: number;
+  private move?: { url: string; deadlineMs: number };
+
+  constructor(private readonly gateways: GatewayList) {}
 
   handleDeparture(nowMs: number, url: string): void {
-    this.moveDeadlineMs = undefined;
-    if (this.homeUrl) return;
-    this.homeUrl = url;
+    this.move = undefined;
+    if (this.home) return;
+    this.home = { url, site: this.gateways.getSite(url), neighborUrl: this.gateways.findNeighborUrl(url) };
     this.scheduleProbe(nowMs);
   }
 
   /** Call it in each tick in which the room has media. Returns the gateway to move to, once. */
   takeTargetUrl(nowMs: number, activeUrl: string, record: string): string | undefined {
-    if (this.homeUrl === activeUrl) this.homeUrl = undefined;
-    const { homeUrl, moveDeadlineMs } = this;
-    if (!homeUrl) return undefined;
-    if (moveDeadlineMs !== undefined && (!this.isAnybodySpeaking || nowMs >= moveDeadlineMs)) {
-      this.moveDeadlineMs = undefined;
-      return homeUrl;
+    if (this.home?.url === activeUrl) this.home = undefined;
+    const { home, move } = this;
+    if (!home) return undefined;
+    if (move && (!this.isAnybodySpeaking || nowMs >= move.deadlineMs)) {
+      this.move = undefined;
+      return move.url;
     }
     if (nowMs < this.probeTimeMs) return undefined;
     this.delayMs = Math.min(2 * this.delayMs, MAX_DELAY_MS);
     this.scheduleProbe(nowMs);
-    void probeCluster(homeUrl, record).then((result) => {
-      if (result?.reaches_cluster && result.has_room) this.moveDeadlineMs = nowMs + MAX_PAUSE_WAIT_MS;
-    });
+    const isAway = this.gateways.getSite(activeUrl) !== home.site;
+    void this.probeGateways(nowMs, isAway && home.neighborUrl ? [home.url, home.neighborUrl] : [home.url], record);
     return undefined;
+  }
+
+  private async probeGateways(nowMs: number, urls: string[], record: string): Promise<void> {
+    for (const url of urls) {
+      const result = await probeCluster(url, record);
+      if (!result?.reaches_cluster || !result.has_room) continue;
+      this.move = { url, deadlineMs: nowMs + MAX_PAUSE_WAIT_MS };
+      return;
+    }
   }
 
   private scheduleProbe(nowMs: number): void {

@@ -63,6 +63,10 @@ export class GatewayList {
   private readonly gatewayFailureTimesMs = new Map<string, number>();
   // By site, and by the key of a machine.
   private readonly groupFailureTimesMs = new Map<string, number>();
+  // By site, of its latest failure that it may share.
+  private readonly siteDoubtTimesMs = new Map<string, number>();
+  // As the active gateway has named them.
+  private standbySites: string[] = [];
   // Of the gateways that are full. One without room for a standby may have room for a member.
   private readonly retryTimes = new Map<string, { timeMs: number; wasUrgent: boolean }>();
   private readonly removedUrls = new Set<string>();
@@ -108,6 +112,25 @@ export class GatewayList {
     this.retryTimes.set(url, { timeMs: this.getTimeMs() + delayMs, wasUrgent });
   }
 
+  /** Returns the best of `urls` in the first standby site without a recent failure, if any. */
+  findRemoteStandbyUrl(urls: string[]): string | undefined {
+    const hasFailed = (timesMs: Map<string, number>, key: string): boolean =>
+      (timesMs.get(key) ?? -Infinity) > this.getTimeMs() - FAILURE_RETENTION_MS;
+    return this.standbySites
+      .filter((site) => !hasFailed(this.siteDoubtTimesMs, site))
+      .flatMap((site) => urls.filter((url) => this.getSite(url) === site))
+      .find((url) => !hasFailed(this.gatewayFailureTimesMs, url));
+  }
+
+  /** Returns the best other gateway in the site of `url`, if there is one. */
+  findNeighborUrl(url: string): string | undefined {
+    return this.listUrls().find((other) => other !== url && this.isSameSite(other, url));
+  }
+
+  isSameSite(firstUrl: string, secondUrl: string): boolean {
+    return this.getSite(firstUrl) === this.getSite(secondUrl);
+  }
+
   listUrlsAcrossSites(): string[] {
     return interleaveSites(this.listUrls().map((url) => this.getEntry(url)));
   }
@@ -130,7 +153,8 @@ export class GatewayList {
 
   demoteSite(url: string): void {
     this.demoteGateway(url);
-    this.groupFailureTimesMs.set(this.getSite(url), this.getTimeMs());
+    for (const timesMs of [this.groupFailureTimesMs, this.siteDoubtTimesMs])
+      timesMs.set(this.getSite(url), this.getTimeMs());
   }
 
   /** For a failure that the gateway's site may share. */
@@ -145,6 +169,7 @@ export class GatewayList {
     );
     const machineKey = getMachineKey(entry);
     this.demoteGateway(url);
+    this.siteDoubtTimesMs.set(entry.site, this.getTimeMs());
     if (failedEntries.some((other) => getMachineKey(other) !== machineKey)) this.demoteSite(url);
     else if (failedEntries.length > 0) this.groupFailureTimesMs.set(machineKey, this.getTimeMs());
   }
@@ -186,7 +211,8 @@ export class GatewayList {
    * Replaces the list with that of the gateway `name`, which `url` reaches, and returns that
    * gateway's URL. The other machines of its site come first.
    */
-  adoptGateways(url: string, name: string, gateways: Gateway[]): string {
+  adoptGateways(url: string, name: string, gateways: Gateway[], standbySites: string[] = []): string {
+    this.standbySites = standbySites;
     const { current, entries } = convertGateways(url, name, gateways);
     const rankEntry = (entry: Entry): number =>
       entry.site !== current.site ? 2 : Number(getMachineKey(entry) === getMachineKey(current));

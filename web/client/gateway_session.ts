@@ -36,6 +36,8 @@ const MAX_RETRY_INTERVAL_MS = 1000;
 const MAX_STANDBY_RETRY_INTERVAL_MS = 8000;
 // The pages of a failed gateway replace their standbys at random times within it.
 const STANDBY_JITTER_MS = 1000;
+// The same if the other connection is in another site, since the whole site may have failed.
+const REMOTE_STANDBY_JITTER_MS = 4000;
 // The others are about the membership or the application's request, so every gateway would agree.
 const RETRYABLE_CODES = [
   "unreachable",
@@ -85,7 +87,7 @@ export class GatewaySession {
   private isolation = new Isolation();
   private partitionSearch?: PartitionSearch;
   private readonly healthComparison = new HealthComparison();
-  private readonly failback = new Failback();
+  private readonly failback: Failback;
   private readonly handover = new Handover();
   // Opened because the active connection was suspect, at whichever gateway answered first.
   private provisionalStandby?: GatewayConnection;
@@ -138,6 +140,7 @@ export class GatewaySession {
     private readonly host: GatewaySessionHost,
   ) {
     this.gateways = new GatewayList(joinUrls, () => this.ticker.nowMs);
+    this.failback = new Failback(this.gateways);
     this.joinAttempts = new JoinAttempts(this.gateways, () => this.ticker.nowMs);
     this.connectionHost = {
       ...host,
@@ -214,6 +217,12 @@ export class GatewaySession {
     return !this.active || this.policy.suspicionTimeMs !== undefined || isLeaving;
   }
 
+  /** Whether the two connections are in different sites. */
+  private hasRemoteStandby(): boolean {
+    const { active, standby } = this;
+    return !!active && !!standby && !this.gateways.isSameSite(active.url, standby.url);
+  }
+
   private closeStandby(): void {
     this.standby?.close();
     this.standby = undefined;
@@ -278,7 +287,14 @@ export class GatewaySession {
   private applyPolicy(): void {
     const { active, standby } = this;
     const { nowMs } = this.ticker;
-    if (!active || !this.record || !this.damper.allowsReaction(nowMs, active.liveness)) return;
+    if (!active || !this.record) return;
+    const canMove =
+      standby?.liveness.isEstablished &&
+      standby !== this.provisionalStandby &&
+      !standby.liveness.isSuspect(nowMs) &&
+      !active.liveness.isUplinkSilent;
+    const reaction = canMove ? "move" : "connection";
+    if (!this.damper.allowsReaction(nowMs, active.liveness, reaction)) return;
     if (!this.partitionSearch?.isOngoing(nowMs)) this.partitionSearch = undefined;
     this.targetUrl ??= this.partitionSearch?.takeTargetUrl();
     if (active.media.takeRenewalRequest()) this.targetUrl ??= active.url;
@@ -291,7 +307,8 @@ export class GatewaySession {
       active.reportFailure("media_unreachable", "no media arrives, while another connection works");
     } else if (action === "replace_standby") {
       this.needsTurn = true;
-      if (standby?.liveness.isSuspect(nowMs)) this.gateways.addFailure(standby.url);
+      if (standby?.liveness.isSuspect(nowMs) && !this.hasRemoteStandby())
+        this.gateways.addFailure(standby.url);
       this.targetUrl = undefined;
       this.closeStandby();
       this.failureCount = this.retryTimeMs = 0;
@@ -318,14 +335,14 @@ export class GatewaySession {
     const action = this.healthComparison.selectAction(nowMs, active.liveness, standby.liveness);
     if (action === "ask_standby")
       [active, standby].forEach((connection) => connection.sendMessage({ type: "heartbeat" }));
-    if (action !== "move" || !this.damper.allowsReaction(nowMs, active.liveness)) return;
+    if (action !== "move" || !this.damper.allowsReaction(nowMs, active.liveness, "move")) return;
     this.damper.addReaction(nowMs);
     active.reportFailure("media_unreachable", "it is slow, has no relay or receives nothing");
   }
 
   /**
    * The cause is probably at this end, and the gateways that have worked are the nearest. Otherwise
-   * the silence of both connections means the loss of their site.
+   * the silence of both connections can mean the loss of the active one's site.
    */
   private openProvisionalStandby(
     active: GatewayConnection,
@@ -334,7 +351,7 @@ export class GatewaySession {
   ): void {
     const { gateways } = this;
     const isHeard = oldStandby && !oldStandby.liveness.isSuspect(this.ticker.nowMs);
-    const lostSite = oldStandby && !isHeard ? gateways.getSite(oldStandby.url) : undefined;
+    const lostSite = oldStandby && !isHeard ? gateways.getSite(active.url) : undefined;
     const rankUrl = (url: string): number => Number(gateways.getSite(url) === lostSite);
     const otherUrls = gateways
       .listUrlsAcrossSites()
@@ -392,13 +409,16 @@ export class GatewaySession {
       connection.hasShortTimeout = !record && urls.length > 1 && this.joinAttempts.mayAbandonEarly;
       connection.activate(request);
     } else if (record && (active.isJoined || isSuspect)) {
-      this.openStandby(this.isUrgent() ? urls : [url], record);
+      const standbyUrls = this.isUrgent() ? urls : [this.gateways.findRemoteStandbyUrl(urls) ?? url];
+      this.openStandby(standbyUrls, record);
     }
   }
 
   private openStandby(urls: string[], record: string, startsTwo = false): void {
     this.standbyRenewalTimeMs = this.ticker.nowMs + STANDBY_RENEWAL_INTERVAL_MS;
-    const request = { type: "standby", record, urgent: this.isUrgent() } as const;
+    const request: BrowserMessage = { type: "standby", record, urgent: this.isUrgent() };
+    if (this.active && !this.gateways.isSameSite(this.active.url, urls[0] ?? ""))
+      request.active_site = this.gateways.getSite(this.active.url);
     const connection = this.createConnection({ urls, staggerMs: URGENT_STAGGER_MS, startsTwo }, request);
     if (connection instanceof ListcastError) this.scheduleRetry();
     else this.standby = connection;
@@ -450,7 +470,7 @@ export class GatewaySession {
       // Until the record arrives, a failure leads to another join, and so to another member id.
       this.earlyMessages.push(message);
     } else if (message.type === "error" && message.code === "draining") {
-      this.isDraining = true;
+      this.handleDrainNotice(connection);
     } else if (message.type === "handover_ready") {
       if (this.handover.takeRequest() && this.standby?.liveness.hasMedia(this.ticker.nowMs))
         this.handleFailure(connection, new ListcastError("draining", "the browser has moved"), true);
@@ -470,7 +490,7 @@ export class GatewaySession {
       if (message.type === "joined" || message.type === "gateways") {
         const { gateway, gateways } = message;
         this.activeName = gateway;
-        connection.url = this.gateways.adoptGateways(connection.url, gateway, gateways);
+        connection.url = this.gateways.adoptGateways(connection.url, gateway, gateways, message.standby_sites);
       }
       if (message.type === "joined" && this.handover.predecessor) {
         connection.setSending(true);
@@ -502,6 +522,14 @@ export class GatewaySession {
     this.scheduleRetry();
   }
 
+  /** A planned move has time for a new connection, which keeps the call in its site. */
+  private handleDrainNotice({ url }: GatewayConnection): void {
+    this.isDraining = true;
+    const [bestUrl = url] = this.urls;
+    const hasNeighbor = bestUrl !== url && this.gateways.isSameSite(bestUrl, url);
+    if (hasNeighbor && this.hasRemoteStandby() && !this.targetUrl) this.closeStandby();
+  }
+
   private handleIsolation({ url }: GatewayConnection, error: ListcastError): void {
     const { gateways, isolation, standby } = this;
     if (!isolation.isOngoing(this.ticker.nowMs)) this.host.handleWarning(error);
@@ -510,7 +538,7 @@ export class GatewaySession {
     this.reportHealth();
     gateways.demoteSite(url);
     // The other gateways of the site are probably cut off too.
-    const isInSite = (other = url): boolean => gateways.getSite(other) === gateways.getSite(url);
+    const isInSite = (other = url): boolean => gateways.isSameSite(other, url);
     if (standby && isInSite(standby.url) && !isInSite(this.urls[0])) this.closeStandby();
   }
 
@@ -532,8 +560,9 @@ export class GatewaySession {
   private handleFailure(connection: GatewayConnection, error: ListcastError, isHandover = false): void {
     const { handover } = this;
     if (connection === handover.predecessor) return handover.closePredecessor();
-    if (GATEWAY_CODES.includes(error.code)) this.gateways.demoteGateway(connection.url);
-    else this.gateways.addFailure(connection.url);
+    const isGatewayCode = GATEWAY_CODES.includes(error.code);
+    if (!isGatewayCode) this.gateways.addFailure(connection.url);
+    else if (!isHandover || this.isDraining) this.gateways.demoteGateway(connection.url);
     this.needsTurn ||= error.code === "media_unreachable" && !connection.liveness.isEstablished;
     const { url, retryDelayMs } = connection;
     if (retryDelayMs !== undefined) {
@@ -544,7 +573,8 @@ export class GatewaySession {
         this.gateways.addGateways(url, announcement.gateway, announcement.gateways);
     }
     this.announcement = undefined;
-    if (this.record) this.standbyTimeMs = this.ticker.nowMs + STANDBY_JITTER_MS * Math.random();
+    const jitterMs = this.hasRemoteStandby() && !isGatewayCode ? REMOTE_STANDBY_JITTER_MS : STANDBY_JITTER_MS;
+    if (this.record) this.standbyTimeMs = this.ticker.nowMs + jitterMs * Math.random();
     if (connection === this.active) {
       if (handover.predecessor && !connection.isJoined && error.code === "draining") {
         // The standby had ended before `resume` arrived, so the predecessor still is the member.
@@ -575,7 +605,7 @@ export class GatewaySession {
     this.isolation.handleMove();
     this.partitionSearch = this.targetUrl = undefined;
     this.policy = new FailoverPolicy();
-    this.damper.handleMove();
+    this.damper.handleMove(this.ticker.nowMs);
     this.lastError = error;
     this.isRemoved = ["removed", "replaced"].includes(error.code);
     const isRetryable = RETRYABLE_CODES.includes(error.code);

@@ -7,47 +7,60 @@ const CALM_DURATION_MS = 4000;
 // While they continue, the wait still falls this often, since another gateway may be unaffected.
 const DECAY_INTERVAL_MS = 20_000;
 
+/** A move to a standby that works, or else a new connection. */
+export type Reaction = "move" | "connection";
+
+class Level {
+  value = 0;
+  changeTimeMs = 0;
+
+  setValue(nowMs: number, value: number): void {
+    this.value = Math.max(0, Math.min(value, WAITS_MS.length - 1));
+    this.changeTimeMs = nowMs;
+  }
+}
+
 /**
  * Delays the reaction to a fault that closely follows others. Each reaction costs the gateways
  * handshakes, so on stalling machines the pages' reactions would otherwise cause the next stall.
+ * Only earlier moves delay a move, so stalls that both connections share do not.
  */
 export class MoveDamper {
-  private level = 0;
-  private levelTimeMs = 0;
+  // They count the recent reactions, and those that have ended in a move.
+  private readonly reactionLevel = new Level();
+  private readonly moveLevel = new Level();
   private lastFaultTimeMs = -Infinity;
   // Present while the active connection has a fault.
-  private fault?: { reactionTimeMs: number; hasReaction: boolean };
+  private fault?: { startTimeMs: number; hasReaction: boolean };
 
   /** Call it in each tick, and before a reaction. Returns whether the page may react now. */
-  allowsReaction(nowMs: number, active: Liveness): boolean {
+  allowsReaction(nowMs: number, active: Liveness, reaction: Reaction): boolean {
     if (!active.isEstablished || !(active.isSuspect(nowMs) || active.health === "no_relay")) {
       this.fault = undefined;
       return true;
     }
     if (!this.fault) {
-      if (nowMs - this.lastFaultTimeMs >= CALM_DURATION_MS) this.level = 0;
-      if (nowMs - this.levelTimeMs >= DECAY_INTERVAL_MS) this.setLevel(nowMs, this.level - 1);
-      const waitMs = WAITS_MS[this.level] ?? 0;
-      this.fault = { reactionTimeMs: nowMs + waitMs, hasReaction: false };
+      for (const level of [this.reactionLevel, this.moveLevel]) {
+        if (nowMs - this.lastFaultTimeMs >= CALM_DURATION_MS) level.value = 0;
+        if (nowMs - level.changeTimeMs >= DECAY_INTERVAL_MS) level.setValue(nowMs, level.value - 1);
+      }
+      this.fault = { startTimeMs: nowMs, hasReaction: false };
     }
     this.lastFaultTimeMs = nowMs;
-    return nowMs >= this.fault.reactionTimeMs;
+    const waitMs = WAITS_MS[(reaction === "move" ? this.moveLevel : this.reactionLevel).value] ?? 0;
+    return this.fault.hasReaction || nowMs - this.fault.startTimeMs >= waitMs;
   }
 
   /** The page has opened a connection or has moved because of the current fault. */
   addReaction(nowMs: number): void {
     if (!this.fault || this.fault.hasReaction) return;
     this.fault.hasReaction = true;
-    this.setLevel(nowMs, this.level + 1);
+    this.reactionLevel.setValue(nowMs, this.reactionLevel.value + 1);
   }
 
   /** The next fault is another connection's. */
-  handleMove(): void {
+  handleMove(nowMs: number): void {
+    if (this.fault?.hasReaction) this.moveLevel.setValue(nowMs, this.moveLevel.value + 1);
     this.fault = undefined;
-  }
-
-  private setLevel(nowMs: number, level: number): void {
-    this.level = Math.max(0, Math.min(level, WAITS_MS.length - 1));
-    this.levelTimeMs = nowMs;
   }
 }

@@ -128,8 +128,9 @@ export type GatewayMessage =
       member_id: number;
       gateway: string;
       gateways: Gateway[];
+      standby_sites?: string[];
     }
-  | { type: "gateways"; gateway: string; gateways: Gateway[] }
+  | { type: "gateways"; gateway: string; gateways: Gateway[]; standby_sites?: string[] }
   | { type: "redirect"; gateway: string; gateways: Gateway[] }
   | { type: "left" | "reachable" | "confirm_join" | "handover_ready" }
   | { type: "standby_ready"; gateway?: string; machine?: number }
@@ -169,7 +170,7 @@ export interface JoinParameters {
 export type BrowserMessage =
   | ({ type: "join" | "cancel_join" } & JoinParameters)
   | ({ type: "update_profile" } & Partial<Profile>)
-  | { type: "standby"; record: string; urgent?: boolean }
+  | { type: "standby"; record: string; urgent?: boolean; active_site?: string }
   | { type: "probe"; record: string; reads_roster?: boolean }
   | { type: "resume" | "leave"; record?: string; attempt: number; handover?: boolean }
   | {

@@ -181,3 +181,18 @@ test("gateways that stall by turns make the room move rarely, and a failure is s
   await service.clock.runFor(2900);
   deepEqual([service.room.gateway === name, service.room.state], [false, "connected"]);
 });
+
+test("stalls of both gateways do not delay the move after a failure of one", async () => {
+  const service = new FakeService(2);
+  await service.connectRoom();
+  for (let round = 0; round < 5; ++round) {
+    for (const gateway of service.gateways) gateway.link = "silent";
+    await service.clock.runFor(1500);
+    for (const gateway of service.gateways) gateway.link = "up";
+    await service.clock.runFor(1200);
+  }
+  const name = service.room.gateway;
+  service.getGateway(name).link = "silent";
+  await service.clock.runFor(600);
+  deepEqual([service.room.gateway === name, service.room.state], [false, "connected"]);
+});

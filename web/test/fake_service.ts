@@ -125,8 +125,9 @@ export class FakeGateway implements SocketPeer {
     return this.service.hasAffinity && this.service.listSite(this.site)[0] !== this;
   }
 
-  private describeGateways(): { gateway: string; gateways: FakeGateway[] } {
-    return { gateway: this.name, gateways: this.service.gateways };
+  private describeGateways(): { gateway: string; gateways: FakeGateway[]; standby_sites: string[] } {
+    const sites = this.service.nearSites.filter((site) => site !== this.site);
+    return { gateway: this.name, gateways: this.service.gateways, standby_sites: sites };
   }
 
   private admitMember(): void {
@@ -157,6 +158,8 @@ export class FakeService {
   isMember = false;
   /** The call prefers each site's first gateway. */
   hasAffinity = false;
+  /** The gateways name these sites for standbys. */
+  nearSites: string[] = [];
   /** What `partitioned` says of a call whose members all hear each other. */
   completeCall?: { roster_version: number; member_count: number };
   savedRosterVersion = 1;

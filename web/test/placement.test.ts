@@ -188,3 +188,55 @@ test("a complete call leaves its partition only after the saved roster has chang
   await service.clock.runFor(5500);
   deepEqual(service.room.gateway, "b0");
 });
+
+/** Two gateways in each of three sites, which are near each other. The room is at a0. */
+async function connectNearSites(): Promise<FakeService> {
+  const service = Object.assign(new FakeService(2, 2, 2), { nearSites: ["a", "b", "c"] });
+  await service.connectRoom();
+  return service;
+}
+
+test("the standby is in a near site, so the loss of the room's site needs no new connection", async () => {
+  const service = await connectNearSites();
+  deepEqual([listStandbyNames(service), service.listMessages("standby")[0]?.active_site], [["b0"], "a"]);
+  for (const gateway of service.listSite("a")) gateway.link = "silent";
+  await service.clock.runFor(500);
+  deepEqual([service.room.gateway, service.room.state], ["b0", "connected"]);
+  await service.clock.runFor(4200);
+  deepEqual(listStandbyNames(service), ["b0", "c0"]);
+});
+
+test("a standby that a near site refuses goes to its next gateway, and finally to the own site", async () => {
+  const service = Object.assign(new FakeService(2, 2), { nearSites: ["a", "b"] });
+  for (const gateway of service.listSite("b")) gateway.refusedRequests = ["standby"];
+  await service.connectRoom();
+  await service.clock.runFor(10_000);
+  deepEqual([listStandbyNames(service), service.listMessages("standby").length], [["a1", "b0", "b1"], 3]);
+});
+
+test("a stall of the home link leaves the standby in the near site", async () => {
+  const service = await connectNearSites();
+  for (const gateway of service.gateways) gateway.link = "silent";
+  await service.clock.runFor(500);
+  for (const gateway of service.gateways) gateway.link = "up";
+  await service.clock.runFor(3000);
+  const name = service.room.gateway;
+  await service.moveRoom();
+  deepEqual([name, service.room.gateway], ["a0", "b0"]);
+});
+
+test("a drain keeps the room in its site, although the standby is in another", async () => {
+  const service = await connectNearSites();
+  service.getGateway("a0").sendError("draining", false);
+  await service.clock.runFor(1000);
+  deepEqual([service.room.gateway, service.listMessages("resume")[0]?.handover], ["a1", true]);
+});
+
+test("the room returns from the near site to another gateway if its first stays down", async () => {
+  const service = Object.assign(new FakeService(2, 1), { nearSites: ["a", "b"] });
+  await leaveFirstGateway(service, "b0");
+  service.getGateway("a0").link = "silent";
+  deepEqual(service.room.gateway, "b0");
+  await service.clock.runFor(66_000);
+  deepEqual([service.room.gateway, service.listMessages("hand_over").length], ["a1", 1]);
+});

@@ -25,9 +25,12 @@ listcast_add_scenario_test(shared-link-faults EXCLUDE P5 "C5 offered")
 listcast_add_scenario_test(stability/link-stall EXCLUDE P5 "P8 99.9%")
 add_test(NAME scenario.stability.failure-between-stalls COMMAND listcast-sim
   --scenario ${PROJECT_SOURCE_DIR}/scenarios/stability/failure-between-stalls.json)
-# Known issues (docs/known-issues.md): the first check must fail, and no other one.
-set_tests_properties(scenario.stability.link-stall scenario.stability.failure-between-stalls
-  PROPERTIES LABELS scenario
+add_test(NAME scenario.stability.site-loss-webrtc COMMAND listcast-sim
+  --scenario ${PROJECT_SOURCE_DIR}/scenarios/stability/site-loss-webrtc.json)
+set_tests_properties(scenario.stability.failure-between-stalls scenario.stability.site-loss-webrtc
+  PROPERTIES LABELS scenario)
+# A known issue (docs/known-issues.md): the first check must fail, and no other one.
+set_tests_properties(scenario.stability.link-stall PROPERTIES
   PASS_REGULAR_EXPRESSION "\"valid\":true,\"checks\":.{[^}]*\"status\":\"fail\""
   FAIL_REGULAR_EXPRESSION "},{[^}]*\"status\":\"[^p]|: FAIL")
 listcast_add_scenario_test(relays/failure-series --call-count 4)

@@ -115,6 +115,20 @@ TEST_F(AdmissionTest, RefusesStandbysWithoutRoomButNoResumption) {
   EXPECT_FALSE(admission_.check_request(RequestClass::kResumption, 0));
 }
 
+TEST_F(AdmissionTest, LeavesRoomForAllStandbysOfAnyOneOtherSite) {
+  peer_count_ = 30;
+  offer_joins(5s, 20);
+  offer_joins(10s, 0);
+  for (const uint16_t site : {1, 2}) {
+    size_t standby_count = 0;
+    for (; !admission_.check_request(RequestClass::kStandby, 0, site); admission_.add_standby(site))
+      ASSERT_LT(get_load() + ++standby_count * member_load_, kMaxAudioLoad);
+    EXPECT_GT(standby_count, members_.size()) << site;
+  }
+  EXPECT_TRUE(admission_.check_request(RequestClass::kJoin, 0));
+  EXPECT_FALSE(admission_.check_request(RequestClass::kStandby, 0));
+}
+
 TEST_F(AdmissionTest, AdmitsAgainOnceMembersHaveLeft) {
   offer_joins(30s, 300);
   members_.resize(members_.size() / 2);

@@ -44,6 +44,8 @@ TEST_P(GatewayCoreTest, DrainMovesAllBrowsersAndEndsAllSessions) {
 }
 
 TEST_P(GatewayCoreTest, LeavesReleaseEverySessionCallAndPort) {
+  run_for(1s);
+  const size_t idle_port_count = gateways_[0].count_cluster_ports();
   add_browser(0, "first");
   add_browser(0, "first");
   add_browser(0, "second");
@@ -55,7 +57,7 @@ TEST_P(GatewayCoreTest, LeavesReleaseEverySessionCallAndPort) {
   for (testing::MemoryGateway& gateway : gateways_) {
     EXPECT_EQ(gateway.get_core().count_sessions(), 0);
     EXPECT_EQ(gateway.get_core().count_calls(), 0);
-    EXPECT_EQ(gateway.count_cluster_ports(), 0);
+    EXPECT_EQ(gateway.count_cluster_ports(), idle_port_count);
   }
 }
 

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "gateway/health_monitor.h"
+#include "gateway/near_site_monitor.h"
 #include "tests/unit/gateway/gateway_fixture.h"
 
 namespace listcast::gateway {
@@ -17,6 +18,7 @@ GatewayConfig create_fleet(size_t name_size) {
     const std::string site_name = std::to_string(site) + std::string(name_size, 's');
     config.sites.push_back({site_name, site < 5 ? "near" : "far"});
     config.relays.push_back({.id = RelayId(site + 1), .site = site_name});
+    config.relays.back().client_address.advertised = SocketAddress::from_ipv4(site, 1);
     for (int index = 0; index < 200; ++index) {
       const std::string name = std::to_string(config.gateways.size()) + std::string(name_size, 'g');
       config.gateways.push_back({.name = name,
@@ -45,6 +47,35 @@ TEST(GatewayListTest, HasUnder4KilobytesWithThePreferredGatewayFirstAndOtherSite
 
 TEST(GatewayListTest, OneFailureActivatesTheStandbysOfOneMachine) {
   EXPECT_EQ(count_standby_peers(create_fleet(1)), 49);
+}
+
+TEST(GatewayListTest, NearSitesGetStandbysByTheirSizeAndNoMoreThanTheyHaveGateways) {
+  GatewayConfig config = create_fleet(1);
+  cluster::ClusterConfig cluster = config.topology->get_config();
+  // Site 0 keeps its 200 gateways, site 1 keeps 100 and site 2 keeps 50.
+  cluster.gateways.resize(450);
+  cluster.gateways.erase(cluster.gateways.begin() + 200, cluster.gateways.begin() + 300);
+  config.topology = std::make_shared<topology::Topology>(cluster);
+  std::array<int, 3> counts{};
+  const std::vector<topology::SiteIndex> near_sites{1, 2, 3};
+  for (int call = 0; call < 2000; ++call) {
+    const auto sites = rank_standby_sites(config, std::to_string(call), near_sites);
+    ++counts.at(sites.empty() ? 0 : sites[0]);
+  }
+  EXPECT_NEAR(counts[0], 500, 80);
+  EXPECT_NEAR(counts[1], 1000, 80);
+  EXPECT_NEAR(counts[2], 500, 80);
+}
+
+TEST(GatewayListTest, HasAGatewayOfEachStandbySite) {
+  const std::vector<topology::SiteIndex> sites{19, 7, 12};
+  const GatewayConfig config = create_fleet(58);
+  const auto gateways = list_gateways(config, "call", sites);
+  for (const topology::SiteIndex site : sites) {
+    EXPECT_EQ(std::ranges::count(gateways, config.topology->get_config().sites[site].name,
+                                 &cluster::GatewayNode::site),
+              1);
+  }
 }
 
 class GatewayPlacementTest : public GatewayFixture {
@@ -99,12 +130,55 @@ TEST_P(GatewayPlacementTest, BrowsersStayIfNoGatewayHasARelay) {
   for (auto& gateway : gateways_) EXPECT_EQ(gateway.get_core().get_status().resumption_count, 0);
 }
 
-class UnusedHost final : public Host {
+class UnusedHost : public Host {
   WallTime get_wall_time() const override { return {}; }
   std::unique_ptr<ClusterPort> open_cluster_port(bool, ClusterPort::Handler) override { return {}; }
   DatagramSink& get_browser_sink(bool) override { throw std::logic_error("unused"); }
   std::unique_ptr<JobQueue> create_job_queue() override { return {}; }
 };
+
+// Its one port answers nothing by itself.
+class PingHost final : public UnusedHost {
+ public:
+  std::vector<SocketAddress> destinations;
+  ClusterPort::Handler handler;
+
+ private:
+  struct Port final : ClusterPort {
+    explicit Port(PingHost& owner) : host(owner) {}
+    void send_datagram_batch(const SocketAddress& destination, ByteView, size_t) override {
+      host.destinations.push_back(destination);
+    }
+    PingHost& host;
+  };
+
+  std::unique_ptr<ClusterPort> open_cluster_port(bool, ClusterPort::Handler new_handler) override {
+    handler = std::move(new_handler);
+    return std::make_unique<Port>(*this);
+  }
+};
+
+TEST(NearSiteMonitorTest, ListsTheSitesOfTheRegionThatHaveAnsweredFastAndStillAnswer) {
+  const GatewayConfig config = create_fleet(1);
+  PingHost host;
+  NearSiteMonitor monitor(host);
+  TimePoint now{1h};
+  // By site. The others do not answer.
+  const auto run_pings = [&](const std::map<uint32_t, Duration>& round_trips) {
+    for (int tick = 0; tick < 100; ++tick) {
+      monitor.handle_tick(now += 100ms, config);
+      for (const SocketAddress& relay : std::exchange(host.destinations, {})) {
+        const ReceivedBatch batch{.source = relay};
+        if (const auto entry = round_trips.find(relay.get_ipv4()); entry != round_trips.end())
+          host.handler(now + entry->second, std::span(&batch, 1));
+      }
+    }
+    return monitor.list_sites(now, config);
+  };
+  EXPECT_THAT(run_pings({{0, 1ms}, {1, 30ms}, {2, 30ms}, {3, 50ms}, {5, 1ms}}),
+              ::testing::ElementsAre(1, 2));
+  EXPECT_THAT(run_pings({{1, 90ms}, {3, 50ms}}), ::testing::ElementsAre(1));
+}
 
 TEST(HealthMonitorTest, RepeatedStallsAreSlowAndOneIsNot) {
   UnusedHost host;
