@@ -14,6 +14,6 @@ traced row began at a leave. A session closed with one datagram, the link lost 5
 | Repeat it on a timer | Every leave costs more, and the relay answers each copy with a reset. |
 | Repeat it when the peer still sends a round trip later, as QUIC does | Chosen. It costs nothing without loss. |
 
-The media session ends at the leave, so `CloseRepeater` belongs to the client and keeps only the sending keys, for 3 s. An application that exits at once loses that protection.
+The media session ends at the leave, so `CloseRepeater` belongs to the client and keeps only the sending keys, until the peer would give the session up. That was 3 s at first: in seed 40003942, a leave during a partition of 2.9 s left an `unreachable` verdict on a healthy uplink for over 20 s. An application that exits at once loses that protection.
 
 Simulated, seeds 1 to 3 with 20 calls: 9 of 179 leaves had an `unreachable` verdict before, and none after.

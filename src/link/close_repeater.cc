@@ -5,10 +5,10 @@
 namespace listcast::link {
 
 void CloseRepeater::add_session(TimePoint now, uint32_t id, const SocketAddress& peer_address,
-                                Duration rtt, SendState send) {
+                                Duration rtt, TimePoint expiry_time, SendState send) {
   remove_expired_sessions(now);
-  sessions_.push_back(
-      {id, peer_address, now + rtt + kMaxFeedbackInterval, now + kMaxResultAge, std::move(send)});
+  sessions_.push_back({id, peer_address, now + rtt + kMaxFeedbackInterval,
+                       std::max(expiry_time, now + kMaxResultAge), std::move(send)});
 }
 
 bool CloseRepeater::handle_datagram(TimePoint now, const SocketAddress& source, ByteView datagram) {

@@ -13,9 +13,10 @@ class CloseRepeater {
  public:
   explicit CloseRepeater(DatagramSink& sink) : sink_(sink) {}
 
-  // The session `id` has sent its close frame at `now`, and continues with `send`.
+  // The session `id` has sent its close frame at `now`, and continues with `send` until
+  // `expiry_time`, when the peer gives the session up anyway.
   void add_session(TimePoint now, uint32_t id, const SocketAddress& peer_address, Duration rtt,
-                   SendState send);
+                   TimePoint expiry_time, SendState send);
   // Returns whether `datagram` belongs to a closed session.
   bool handle_datagram(TimePoint now, const SocketAddress& source, ByteView datagram);
 

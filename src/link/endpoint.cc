@@ -104,7 +104,7 @@ void Endpoint::close(TimePoint now, Session& session) {
     session.send_control(now, session.peer_address_, ControlType::kClose, 0);
     if (close_repeater_ != nullptr) {
       close_repeater_->add_session(now, session.id_, session.peer_address_,
-                                   session.statistics_.smoothed_rtt,
+                                   session.statistics_.smoothed_rtt, session.get_expiry_time(),
                                    std::move(session.epoch_->send));
     }
   }

@@ -33,6 +33,8 @@ endforeach()
 add_test(NAME sim.seed_16010165 COMMAND listcast-sim --seed 16010165)
 # A disturbance multiplied the relays' traffic by five.
 add_test(NAME sim.seed_13021892 COMMAND listcast-sim --seed 13021892)
+# A client leaves during a partition of 3 s, so its relay misses the close frame.
+add_test(NAME sim.seed_40003942 COMMAND listcast-sim --seed 40003942)
 # Known issues (docs/known-issues.md).
 set(failing_seeds 16009302 12002604 13007342 13021546 22002537 13001913)
 set(failed_promises C5 C5 Q5 Q5 Q5 P2)

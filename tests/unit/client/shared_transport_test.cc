@@ -124,6 +124,21 @@ TEST_P(SharedTransportTest, LastLeaveClosesTheSessionsAndTheNextJoinOpensNewOnes
   expect_complete_flows(list_members());
 }
 
+TEST_P(SharedTransportTest, RelayLearnsOfALeaveAfterAPartition) {
+  Participant& member = add_participant(0);
+  add_participant(1);
+  start_call({});
+  Relay& primary = get_relay(member.core.get_relays().primary);
+  const size_t attachment_count = primary.core->get_attachment_count();
+  member.is_cut_off_from_relays = true;
+  member.core.leave(now());
+  run_for(5s);
+  ASSERT_EQ(primary.core->get_attachment_count(), attachment_count);
+  member.is_cut_off_from_relays = false;
+  run_for(2s);
+  EXPECT_EQ(primary.core->get_attachment_count(), attachment_count - 1);
+}
+
 TEST_P(SharedTransportTest, RelayFailureCostsNoMemberAnyAudio) {
   const std::vector<Participant*> members = add_gateway(0, 3);
   add_gateway(1, 2);
