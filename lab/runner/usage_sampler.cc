@@ -44,27 +44,28 @@ std::string find_own_interface(const Machines& machines) {
 }
 
 // The formats are those of proc_stat(5) and proc_pid_net(5).
-MachineLoad read_machine_totals(const std::string& interface) {
+MachineTotals read_machine_totals(const std::string& interface) {
   std::string name;
   std::array<int64_t, 8> ticks{};
   std::ifstream statistics("/proc/stat");
   statistics >> name;
   for (int64_t& count : ticks) statistics >> count;
   const auto [user, nice, kernel, idle, disk_wait, hard_interrupt, soft_interrupt, steal] = ticks;
-  MachineLoad totals{.user_ns = convert_clock_ticks(user + nice),
-                     .kernel_ns = convert_clock_ticks(kernel),
-                     .interrupt_ns = convert_clock_ticks(hard_interrupt + soft_interrupt),
-                     .disk_wait_ns = convert_clock_ticks(disk_wait),
-                     .steal_ns = convert_clock_ticks(steal)};
+  MachineTotals totals{{.user_ns = convert_clock_ticks(user + nice),
+                        .kernel_ns = convert_clock_ticks(kernel),
+                        .interrupt_ns = convert_clock_ticks(hard_interrupt + soft_interrupt),
+                        .disk_wait_ns = convert_clock_ticks(disk_wait),
+                        .steal_ns = convert_clock_ticks(steal)}};
   std::ifstream interfaces("/proc/net/dev");
   for (std::string line; std::getline(interfaces, line);) {
     std::istringstream fields(line);
-    std::array<int64_t, 10> counts{};
+    std::array<int64_t, 12> counts{};
     std::getline(fields >> std::ws, name, ':');
     for (int64_t& count : counts) fields >> count;
     if (!fields || name != interface) continue;
     totals.sent_bytes += counts[8];
     totals.packet_count += counts[1] + counts[9];
+    totals.drop_count += counts[11];
   }
   return totals;
 }
@@ -118,7 +119,7 @@ void UsageSampler::take_due_sample() {
 }
 
 void UsageSampler::record_machine_load(int64_t from_ns, int64_t time_ns) {
-  const MachineLoad previous = std::exchange(machine_totals_, read_machine_totals(interface_));
+  const MachineTotals previous = std::exchange(machine_totals_, read_machine_totals(interface_));
   MachineLoad machine{time_ns, from_ns, machine_, machine_role_, ::sysconf(_SC_NPROCESSORS_ONLN)};
   for (const auto counter :
        {&MachineLoad::user_ns, &MachineLoad::kernel_ns, &MachineLoad::interrupt_ns,
@@ -127,6 +128,13 @@ void UsageSampler::record_machine_load(int64_t from_ns, int64_t time_ns) {
     machine.*counter = machine_totals_.*counter - previous.*counter;
   }
   events_.record_event(std::move(machine));
+  if (machine_totals_.drop_count == previous.drop_count) return;
+  // A host's interface is part of its relays and gateways, and of none of their links.
+  history::ObservedLoss loss{time_ns, from_ns};
+  for (const NodeLayout& node : std::span(layout_.nodes).first(layout_.server_count)) {
+    if (layout_.is_local(node)) loss.hops.push_back({history::HopKind::kRelay, 0, node.name});
+  }
+  if (!loss.hops.empty()) events_.record_event(std::move(loss));
 }
 
 void UsageSampler::record_process_loads(int64_t from_ns, int64_t time_ns) {

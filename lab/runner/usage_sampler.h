@@ -8,6 +8,11 @@
 
 namespace listcast::lab {
 
+struct MachineTotals : history::MachineLoad {
+  // Outbound packets of the same interface. Its inbound drops include frames of other protocols.
+  int64_t drop_count = 0;
+};
+
 // Records the kernel's counters of this machine and of the run's processes in the history.
 class UsageSampler {
  public:
@@ -46,7 +51,7 @@ class UsageSampler {
   EventRecorder& events_;
   // The totals are as of sample_time_.
   TimePoint sample_time_;
-  history::MachineLoad machine_totals_;
+  MachineTotals machine_totals_;
   std::vector<Process> processes_;
   RoleLinks link_totals_{};
 };
