@@ -59,8 +59,20 @@ std::shared_ptr<CallTransport> SharedPort::acquire_transport(const TransportOpti
     if (!call || !transport->get_call()) selected = transport;
   }
   if (selected) return selected;
-  return transports_.emplace_back(
-      std::make_shared<CallTransport>(options, sink_, *close_repeater_, random_));
+  selected = std::make_shared<CallTransport>(options, sink_, *close_repeater_, random_);
+  if (send_drop_log_ != nullptr) selected->get_endpoint().set_send_drop_log(*send_drop_log_);
+  return transports_.emplace_back(std::move(selected));
+}
+
+void SharedPort::visit_relay_sessions(
+    const std::function<void(CallId, RelayId, const link::Session&)>& visitor) const {
+  for (const auto& transport : transports_) {
+    const std::optional<CallId> call = transport->get_call();
+    for (const RelayPath& path : transport->get_attachments().get_paths()) {
+      if (const link::Session* session = path.find_session(); session != nullptr && call)
+        visitor(*call, path.get_relay(), *session);
+    }
+  }
 }
 
 }  // namespace listcast::client

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -11,7 +12,9 @@
 
 namespace listcast::link {
 class CloseRepeater;
-}
+class SendDropLog;
+class Session;
+}  // namespace listcast::link
 
 namespace listcast::client {
 
@@ -46,6 +49,11 @@ class SharedPort {
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const;
 
+  // The sessions of later transports report the drops in `log`, which outlives the port.
+  void set_send_drop_log(link::SendDropLog& log) { send_drop_log_ = &log; }
+  void visit_relay_sessions(
+      const std::function<void(CallId, RelayId, const link::Session&)>& visitor) const;
+
   // The rest is for ClientCore.
   void add_client(Client& client) { clients_.push_back(&client); }
   void remove_client(Client& client) { std::erase(clients_, &client); }
@@ -61,6 +69,7 @@ class SharedPort {
   DatagramSink& sink_;
   Random& random_;
   std::unique_ptr<link::CloseRepeater> close_repeater_;
+  link::SendDropLog* send_drop_log_ = nullptr;
   std::vector<Client*> clients_;
   // Oldest first. There is usually one.
   std::vector<std::shared_ptr<CallTransport>> transports_;

@@ -196,6 +196,8 @@ CoreSample GatewayCore::take_sample(TimePoint now) {
   for (const auto& [id, session] : sessions_) {
     if (session->is_member()) sample.browsers.push_back(session->take_sample(now));
   }
+  for (const auto& [name, call] : resources_->calls)
+    call.lock()->sample_relay_sessions(sample.relay_sessions);
   return sample;
 }
 

@@ -29,6 +29,7 @@ struct CoreOptions {
 // What a core has measured since the previous sample.
 struct CoreSample {
   std::vector<BrowserSample> browsers;
+  std::vector<RelaySessionSample> relay_sessions;
   // From and to browsers, in total.
   uint64_t packet_count = 0;
   // The longest time that a datagram waited in a socket.

@@ -156,6 +156,7 @@ class GatewayNode {
     sample_time_ = now;
     GatewaySample total;
     std::vector<BrowserSample> browsers;
+    std::vector<RelaySessionSample> relay_sessions;
     std::vector<SocketAddress> addresses;
     uint64_t unconfirmed_batch_count = 0;
     for (const ThreadSample& sample : threads_.visit_threads(
@@ -163,23 +164,28 @@ class GatewayNode {
       total.packet_count += sample.gateway.packet_count;
       total.overflow_count += sample.gateway.overflow_count;
       total.send_failure_count += sample.gateway.send_failure_count;
+      total.relay_send_failure_count += sample.gateway.relay_send_failure_count;
       total.max_delay = std::max(total.max_delay, sample.gateway.max_delay);
       total.limits_video |= sample.gateway.limits_video;
       unconfirmed_batch_count += sample.unconfirmed_batch_count;
       for (const BrowserSample& browser : sample.browsers)
         addresses.push_back(browsers.emplace_back(browser).address);
+      for (const RelaySessionSample& session : sample.relay_sessions)
+        addresses.push_back(relay_sessions.emplace_back(session).address);
     }
     const node::InterfaceSample interfaces =
         interface_monitor_.take_sample(now, addresses, unconfirmed_batch_count);
     total.interface_receive_drop_count = interfaces.receive_drop_count;
     total.interface_send_drop_count = interfaces.send_drop_count;
-    telemetry_.add_round(now, total, browsers);
+    for (size_t index = 0; index < threads_.get_size(); ++index)
+      threads_.get_thread(index).find_send_drop_log()->add_unidentified_batches(
+          interfaces.send_drop_count);
+    telemetry_.add_round(now, total, browsers, relay_sessions);
 
     const std::pair batch_sizes(interfaces.confirmed_batch_size, interfaces.reported_batch_size);
     if (std::exchange(batch_sizes_, batch_sizes) == batch_sizes) return;
     threads_.visit_threads([&](MediaThread& thread) {
-      thread.get_socket().set_transmit_confirmation(interfaces.confirmed_batch_size);
-      thread.get_socket().set_queue_drop_reporting(interfaces.reported_batch_size);
+      thread.set_batch_sizes(interfaces.confirmed_batch_size, interfaces.reported_batch_size);
     });
   }
 

@@ -21,12 +21,14 @@ link::DirectionCounters to_counters(const webrtc::LossCount& count) {
 }  // namespace
 
 void GatewayTelemetry::add_round(TimePoint now, const GatewaySample& gateway,
-                                 std::span<const BrowserSample> browsers) {
+                                 std::span<const BrowserSample> browsers,
+                                 std::span<const RelaySessionSample> relay_sessions) {
   const std::lock_guard lock(mutex_);
   telemetry::RelayCounters& counters = status_.counters;
   counters.received_record_count = gateway.packet_count;
   counters.drop_counts[to_integer(DropReason::kClientSocketOverflow)] = gateway.overflow_count;
-  counters.drop_counts[to_integer(DropReason::kSendFailure)] = gateway.send_failure_count;
+  counters.drop_counts[to_integer(DropReason::kSendFailure)] =
+      gateway.send_failure_count + gateway.relay_send_failure_count;
   attribution_.add_interface_drops(now, gateway.interface_receive_drop_count,
                                    gateway.interface_send_drop_count);
   send_drops_ = {gateway.send_failure_count,
@@ -52,6 +54,8 @@ void GatewayTelemetry::add_round(TimePoint now, const GatewaySample& gateway,
   for (size_t index = 0; index < browsers.size(); ++index) {
     sample_browser(now, browsers[index], previous_samples[index]);
   }
+  for (const RelaySessionSample& session : relay_sessions)
+    attribution_.sample_host_loss(now, session.hop, session.statistics, counters);
   remove_absent_browsers(now);
   report_counts(now);
   attribution_.finish_round(now);

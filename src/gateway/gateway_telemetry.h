@@ -21,12 +21,19 @@ struct BrowserSample {
   uint64_t sent_packet_count = 0;
   // Video that did not fit the downlink.
   uint64_t congestion_drop_count = 0;
-  // Shed video, and drops at the full buffers of the member's socket to the relays.
+  // Shed video, and drops at the full receive buffer of the member's socket to the relays.
   uint64_t overload_drop_count = 0;
   Duration round_trip_time{};
   // Since the browser's last authentic datagram.
   Duration silence{};
   std::vector<client::LocalStream> streams;
+};
+
+// The counters of one call's session with one relay.
+struct RelaySessionSample {
+  telemetry::Hop hop;
+  SocketAddress address;
+  link::SessionStatistics statistics;
 };
 
 // What a gateway measured for all its browsers. The drop counts of its interfaces and `max_delay`
@@ -36,6 +43,8 @@ struct GatewaySample {
   // Of the socket to the browsers.
   uint64_t overflow_count = 0;
   uint64_t send_failure_count = 0;
+  // Of the sockets to the relays.
+  uint64_t relay_send_failure_count = 0;
   uint64_t interface_receive_drop_count = 0;
   uint64_t interface_send_drop_count = 0;
   // The longest time that a datagram waited in a socket.
@@ -72,7 +81,8 @@ class GatewayTelemetry {
 
   // Call it every telemetry::kSampleInterval.
   void add_round(TimePoint now, const GatewaySample& gateway,
-                 std::span<const BrowserSample> browsers);
+                 std::span<const BrowserSample> browsers,
+                 std::span<const RelaySessionSample> relay_sessions = {});
 
   Status get_status() const;
   std::vector<telemetry::Verdict> list_verdicts(TimePoint now, TimePoint since = kNever) const;

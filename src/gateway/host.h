@@ -8,6 +8,10 @@
 #include "gateway/job_queue.h"
 #include "gateway/load_meter.h"
 
+namespace listcast::link {
+class SendDropLog;
+}
+
 namespace listcast::gateway {
 
 // A browser's transport address.
@@ -28,7 +32,7 @@ class ClusterPort : public DatagramSink {
   // It may destroy the port.
   using Handler = std::function<void(TimePoint now, std::span<const ReceivedBatch> batches)>;
 
-  // The datagrams that its full buffers have dropped, in both directions.
+  // The datagrams that its full receive buffer has dropped.
   virtual uint64_t get_drop_count() const { return 0; }
 };
 
@@ -41,6 +45,9 @@ class Host {
   // A dual-stack port also reaches IPv6 addresses. Throws std::system_error.
   virtual std::unique_ptr<ClusterPort> open_cluster_port(bool is_dual_stack,
                                                          ClusterPort::Handler handler) = 0;
+
+  // Returns the log of the datagrams that the host has dropped after a port had taken them, if any.
+  virtual link::SendDropLog* find_send_drop_log() { return nullptr; }
 
   // See list_alternative_addresses.
   virtual std::vector<SocketAddress> get_alternative_addresses() const { return {}; }

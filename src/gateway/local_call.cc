@@ -1,5 +1,6 @@
 #include "gateway/local_call.h"
 
+#include "link/session.h"
 #include "telemetry/gateway_credential.h"
 
 namespace listcast::gateway {
@@ -19,7 +20,17 @@ LocalCall::LocalCall(CoreResources& resources, std::string name)
       port_(resources.host.open_cluster_port(has_ipv6_nodes(*resources.config),
                                              std::bind_front(&LocalCall::handle_batches, this))),
       shared_port_(std::make_shared<client::SharedPort>(*port_, resources.random)),
-      timer_(resources.timers, std::bind_front(&LocalCall::handle_timeout, this)) {}
+      timer_(resources.timers, std::bind_front(&LocalCall::handle_timeout, this)) {
+  if (link::SendDropLog* log = resources.host.find_send_drop_log())
+    shared_port_->set_send_drop_log(*log);
+}
+
+void LocalCall::sample_relay_sessions(std::vector<RelaySessionSample>& samples) const {
+  shared_port_->visit_relay_sessions([&](CallId call, RelayId relay, const link::Session& session) {
+    samples.push_back(
+        {{.call = call, .relay = relay}, session.get_peer_address(), session.get_statistics()});
+  });
+}
 
 template <typename Function>
 void LocalCall::run_port(TimePoint now, Function function) {

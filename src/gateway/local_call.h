@@ -5,6 +5,7 @@
 #include "client/shared_port.h"
 #include "gateway/call_member.h"
 #include "gateway/core_resources.h"
+#include "gateway/gateway_telemetry.h"
 
 namespace listcast::gateway {
 
@@ -28,6 +29,8 @@ class LocalCall {
 
   // Oldest first.
   const std::vector<MemberClient*>& get_clients() const { return clients_; }
+  // Appends to `samples`.
+  void sample_relay_sessions(std::vector<RelaySessionSample>& samples) const;
 
  private:
   friend class MemberClient;
@@ -71,7 +74,7 @@ class MemberClient final : private client::PacketSink {
   InputQueue* get_input_queue() const { return &call_->input_queue_; }
   // Returns the cleared list of the memory that the call's packets use for this browser.
   WorkingSet& reset_working_set();
-  // The datagrams that the full buffers of the call's socket have dropped since its creation.
+  // The datagrams that the receive buffer of the call's socket has dropped since its creation.
   uint64_t get_drop_count() const { return call_->port_->get_drop_count() - initial_drop_count_; }
 
  private:

@@ -5,6 +5,7 @@
 #include "gateway/media_thread_pool.h"
 #include "gateway/video_scheduler.h"
 #include "io/clock.h"
+#include "link/format.h"
 #include "webrtc/stun.h"
 
 namespace listcast::gateway {
@@ -29,24 +30,38 @@ class MediaThread::SystemPort final : public ClusterPort {
   SystemPort(MediaThread& thread, const SocketAddress& address, Handler handler)
       : thread_(thread),
         socket_(address, {.receives_batches = true, .records_arrival_time = true}) {
+    thread.configure_socket(socket_);
     thread.loop_.add_reader(socket_.get_descriptor(), [this, handler = std::move(handler)] {
       const auto batches = socket_.receive_batch();
       if (batches.size() == io::UdpSocket::kReceiveBatchSize) count_overflows();
       handler(io::read_clock(), batches);
     });
+    thread.port_sockets_.insert(&socket_);
   }
-  ~SystemPort() override { thread_.loop_.remove_reader(socket_.get_descriptor()); }
+  ~SystemPort() override {
+    thread_.port_sockets_.erase(&socket_);
+    thread_.loop_.remove_reader(socket_.get_descriptor());
+  }
 
   void send_datagram_batch(const SocketAddress& destination, ByteView batch,
                            size_t datagram_size) override {
-    socket_.send_datagram_batch(destination, batch, datagram_size);
+    socket_.split_batch(batch, datagram_size, SIZE_MAX, [&](ByteView part) {
+      if (socket_.try_send_batch(destination, part, datagram_size) != io::SendResult::kSent)
+        count_send_drop(destination, part, datagram_size);
+    });
   }
   TimePoint find_receive_drop_time() override { return socket_.find_receive_drop_time(); }
-  uint64_t get_drop_count() const override {
-    return overflow_count_ + socket_.get_statistics().send_overflow_count;
-  }
+  uint64_t get_drop_count() const override { return overflow_count_; }
 
  private:
+  // An MTU probe is expected to fail, and nobody judges the links to the directory.
+  void count_send_drop(const SocketAddress& destination, ByteView batch, size_t datagram_size) {
+    if (!link::is_session_datagram(batch) || link::get_channel(batch) != link::Channel::kMedia)
+      return;
+    thread_.port_send_failure_count_ += count_datagrams(batch, datagram_size);
+    thread_.send_drops_.add_batch(io::read_clock(), destination, batch, datagram_size);
+  }
+
   void count_overflows() {
     const uint32_t count = socket_.read_receive_buffer().overflow_count;
     thread_.port_overflow_count_ += count - std::exchange(overflow_count_, count);
@@ -216,13 +231,30 @@ GatewayStatus MediaThread::get_status() const {
 
 ThreadSample MediaThread::take_sample(TimePoint now) {
   CoreSample sample = core_->take_sample(now);
+  uint64_t unconfirmed_batch_count = socket_.take_unconfirmed_batch_count(now);
+  for (io::UdpSocket* socket : port_sockets_)
+    unconfirmed_batch_count += socket->take_unconfirmed_batch_count(now);
   return {std::move(sample.browsers),
+          std::move(sample.relay_sessions),
           {.packet_count = sample.packet_count,
            .overflow_count = read_overflow_count(),
            .send_failure_count = socket_.get_statistics().send_overflow_count,
+           .relay_send_failure_count = port_send_failure_count_,
            .max_delay = sample.max_delay,
            .limits_video = sample.limits_video},
-          socket_.take_unconfirmed_batch_count(now)};
+          unconfirmed_batch_count};
+}
+
+void MediaThread::set_batch_sizes(size_t confirmed_batch_size, size_t reported_batch_size) {
+  confirmed_batch_size_ = confirmed_batch_size;
+  reported_batch_size_ = reported_batch_size;
+  configure_socket(socket_);
+  for (io::UdpSocket* socket : port_sockets_) configure_socket(*socket);
+}
+
+void MediaThread::configure_socket(io::UdpSocket& socket) const {
+  socket.set_transmit_confirmation(confirmed_batch_size_);
+  socket.set_queue_drop_reporting(reported_batch_size_);
 }
 
 WallTime MediaThread::get_wall_time() const {

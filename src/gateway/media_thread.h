@@ -1,10 +1,13 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "gateway/gateway_core.h"
 #include "gateway/handshake_worker.h"
 #include "gateway/ice_tcp_listener.h"
 #include "gateway/input_queue.h"
 #include "gateway/route_table.h"
+#include "link/send_drop_log.h"
 
 namespace listcast::gateway {
 
@@ -13,6 +16,7 @@ class MediaThreadPool;
 // What a thread has measured for GatewayTelemetry.
 struct ThreadSample {
   std::vector<BrowserSample> browsers;
+  std::vector<RelaySessionSample> relay_sessions;
   // Without the interfaces' drops.
   GatewaySample gateway;
   uint64_t unconfirmed_batch_count = 0;
@@ -30,19 +34,22 @@ class MediaThread final : private Host {
   // Ends all sessions without a leave. Idempotent.
   void stop();
 
-  // These five are thread-safe.
+  // These six are thread-safe.
   void post_task(std::function<void(GatewayCore&)> task);
   void post_connection(IceTcpConnection connection);
   io::EventLoop& get_loop() { return loop_; }
   HandshakeWorker& get_worker() { return worker_; }
   // It is up to 100 ms old unless the thread has stalled.
   GatewayStatus get_status() const;
+  link::SendDropLog* find_send_drop_log() override { return &send_drops_; }
 
   // Only the thread itself may call the following, once it has started.
   GatewayCore& get_core() { return *core_; }
   // The UDP socket of the media address.
   io::UdpSocket& get_socket() { return socket_; }
   ThreadSample take_sample(TimePoint now);
+  // Configures the media socket and all ports to the cluster. See node::InterfaceSample.
+  void set_batch_sizes(size_t confirmed_batch_size, size_t reported_batch_size);
   void update_status();
 
  private:
@@ -63,6 +70,7 @@ class MediaThread final : private Host {
   ThreadTimes read_thread_times() const override;
   void handle_finished_session(uint64_t session_id) override;
 
+  void configure_socket(io::UdpSocket& socket) const;
   void run_round();
   void run_round_steps(TimePoint start_time);
   void read_socket();
@@ -89,7 +97,12 @@ class MediaThread final : private Host {
   std::atomic<uint64_t> transfer_overflow_count_ = 0;
   uint64_t transferred_datagram_count_ = 0;
   // Of all ports to the cluster.
+  absl::flat_hash_set<io::UdpSocket*> port_sockets_;
   uint64_t port_overflow_count_ = 0;
+  uint64_t port_send_failure_count_ = 0;
+  link::SendDropLog send_drops_;
+  size_t confirmed_batch_size_ = 0;
+  size_t reported_batch_size_ = 0;
   TimePoint round_time_;
   // Whether the latest round has waited long for its input. A sleep would then only add a wakeup.
   bool is_input_sparse_ = false;

@@ -189,6 +189,14 @@ void Attribution::sample_link(TimePoint now, const Hop& hop, const LinkSample& s
   }
 }
 
+void Attribution::sample_host_loss(TimePoint now, const Hop& hop,
+                                   const link::SessionStatistics& statistics,
+                                   RelayCounters& counters) {
+  std::unique_ptr<LinkMeter>& meter = host_loss_meters_[hop];
+  if (meter == nullptr) meter = std::make_unique<LinkMeter>(create_meter(now, hop));
+  measure_link(now, hop, {statistics}, *meter, counters);
+}
+
 void Attribution::sample_neighbor(TimePoint now, RelayId relay, const LinkSample& sample,
                                   RelayCounters& counters) {
   const auto [entry, is_new] = neighbors_.try_emplace(relay);
@@ -344,6 +352,8 @@ void Attribution::finish_round(TimePoint now) {
   round_overflow_loss_count_ = 0;
   for (RecentCalls* calls : {&calls_, &dropped_calls_, &overflow_calls_})
     calls->remove_idle_calls(now);
+  absl::erase_if(host_loss_meters_,
+                 [&](const auto& entry) { return entry.second->get_sample_time() < now; });
   verdicts_.end_idle_episodes(now);
 }
 

@@ -34,6 +34,11 @@ class Attribution {
   // Adds the session's queue drops and home-link totals to `counters`.
   void sample_link(TimePoint now, const Hop& hop, const LinkSample& sample,
                    RelayCounters& counters);
+  // For a session whose peer judges the link, such as a gateway's with a relay: only charges this
+  // node with the missing datagrams that its host has dropped. Call it in every round of the
+  // session.
+  void sample_host_loss(TimePoint now, const Hop& hop, const link::SessionStatistics& statistics,
+                        RelayCounters& counters);
   void add_link_congestion(RelayId neighbor, const LinkCongestion& congestion);
   // The neighbor's notice that their link is down has arrived.
   void note_unheard_link(TimePoint now, RelayId neighbor);
@@ -188,6 +193,7 @@ class Attribution {
   Duration gap_delay_;
   std::map<RelayId, Neighbor> neighbors_;
   absl::flat_hash_map<Hop, std::shared_ptr<Client>> clients_;
+  absl::flat_hash_map<Hop, std::unique_ptr<LinkMeter>> host_loss_meters_;
   absl::flat_hash_map<Hop, std::string> gateway_names_;
   EpisodeLog<VerdictKey, VerdictDetail> verdicts_;
   RecentCalls calls_;

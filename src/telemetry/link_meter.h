@@ -83,6 +83,7 @@ class LinkMeter {
   LossCount get_send_loss(TimePoint now) const;
   // The `is_idle` of the latest sample.
   bool was_idle() const { return was_idle_; }
+  std::optional<TimePoint> get_sample_time() const { return sample_time_; }
   uint32_t get_restart_count() const { return restart_count_; }
   Duration get_rtt() const { return previous_.smoothed_rtt; }
   TimePoint get_echo_time() const { return previous_.latest_rtt_time; }

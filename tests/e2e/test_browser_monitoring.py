@@ -177,6 +177,39 @@ def test_relay_names_no_home_link_for_a_gateways_link(
         assert f"gateway_link {ANN_GATEWAY} {ANN_RELAY}" in links
 
 
+@pytest.mark.parametrize("is_reported", [True, False])
+def test_queue_drops_on_the_way_to_a_relay_are_the_gateways(
+    namespace: NetworkNamespace, make_cluster: Callable[..., Cluster], is_reported: bool
+) -> None:
+    cluster = make_cluster(site_count=2, relays_per_site=1, replica_count=1, gateways_per_site=1)
+    host, port = cluster.read_nodes()[ANN_RELAY]["client_address"].split(":")
+    # Class 1:1 drops everything. With a head-drop queue beside it, no socket learns of a drop.
+    for command in ("qdisc add dev lo root handle 1: htb direct_qlen 10000",
+                    "class add dev lo parent 1: classid 1:1 htb rate 1mbit",
+                    "class add dev lo parent 1: classid 1:2 htb rate 1mbit",
+                    "qdisc add dev lo parent 1:1 pfifo limit 0",
+                    f"qdisc add dev lo parent 1:2 {'pfifo' if is_reported else 'pfifo_head_drop'}"):
+        namespace.run_command(f"tc {command}")
+    with run_call(cluster, "site-1", FORBID_OTHER_GATEWAYS_SCRIPT):
+        namespace.run_command(
+            "nft add table ip test ; add chain ip test output { type filter hook output"
+            f" priority 0 ; }} ; add rule ip test output ip daddr {host} udp dport {port}"
+            " numgen inc mod 20 0 meta priority set 1:1")
+
+        def is_gateway_blamed() -> bool:
+            verdicts = list_verdicts(cluster)
+            relay_verdicts = cluster.fetch_json(ANN_RELAY, "/v1/verdicts")["verdicts"]
+            assert list_blamed_links(verdicts + relay_verdicts) == set()
+            return any(
+                verdict["kind"] == "loss" and verdict["hop"].get("gateway") == ANN_GATEWAY
+                and ("send_failure" if is_reported else "interface_send_overflow")
+                in verdict["evidence"]["drops"] for verdict in verdicts)
+
+        wait_until(is_gateway_blamed, MAX_ATTRIBUTION_TIME)
+        time.sleep(2)
+        assert is_gateway_blamed()
+
+
 def test_overloaded_gateway_is_named_instead_of_its_links(
     make_cluster: Callable[..., Cluster]
 ) -> None:

@@ -176,7 +176,7 @@ void GatewayProcess::sample_telemetry() {
       {.packet_count = counters.received_packet_count + counters.sent_packet_count,
        .max_delay = sample.max_delay,
        .limits_video = sample.limits_video},
-      sample.browsers);
+      sample.browsers, sample.relay_sessions);
   post_input(telemetry::kSampleInterval, [this] { sample_telemetry(); });
 }
 
