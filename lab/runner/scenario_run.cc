@@ -147,8 +147,9 @@ ScenarioRun::ScenarioRun(const Scenario& scenario, const RunOptions& options, Ba
   for (size_t i = 0; i < cpu_plan_.emulator_cpus.size(); ++i) {
     threads[i]->pin_thread(cpu_plan_.emulator_cpus[i]);
   }
+  if (!scenario.phases.empty() || options.machines.is_distributed())
+    usage_sampler_.emplace(platform_, layout_, *nodes_, proxy_, events_);
   if (scenario.phases.empty()) return;
-  usage_sampler_.emplace(platform_, layout_, *nodes_, proxy_, events_);
   readiness_poller_.emplace(platform_, layout_, *nodes_, node_start_time_);
 }
 
