@@ -30,7 +30,7 @@ RESTARTED_SITES = SITES[1:]
 GROWTH_LIMITS: dict[str, tuple[float, int]] = {
     "resident_kib": (1.1, 1024), "disk_kib": (1.1, 1024), "descriptor_count": (1, 2)}
 # A gateway's other descriptors follow its number of calls, which faults and churn change.
-GATEWAY_GROWTH_LIMITS = {**GROWTH_LIMITS, "descriptor_count": (1, 10)}
+GATEWAY_GROWTH_LIMITS = GROWTH_LIMITS | {"descriptor_count": (1.0, 10)}
 # A write-ahead log fills after each start, so it has a fixed limit and is not part of disk_kib.
 LOG_LIMITS_KIB = {"directory": 32 * 1024, "monitor": 1024, "relay": 0, "gateway": 0}
 # The monitor's history grows up to its retention limit. A run would not reach the default one.
