@@ -9,6 +9,7 @@ namespace listcast {
 // Only the first of each channel has an explicit value, so that no two types share one.
 enum class SessionlessDatagram : uint8_t {
   kAttachmentQuery = 0xf0,
+  kMemberNotice,
 
   kListRequest = 0xf8,
   kListResponse,

@@ -169,6 +169,8 @@ void CallTransport::handle_record(TimePoint now, link::Session& session, uint8_t
     handle_relayed_media(now, session, type, record);
   } else if (type == wire::kAttachmentStatusRecord && !is_own_session(session)) {
     handle_status(now, session, record);
+  } else if (type == wire::kDirectoryNoticeRecord) {
+    for (TransportMember* member : members_) member->handle_directory_notice(now, record);
   }
 }
 

@@ -26,6 +26,8 @@ class TransportMember : public LocalMember {
   // The session with the current relay has given up on a record of this member.
   virtual void handle_expired_media(TimePoint now, const wire::MediaRecord& record) = 0;
   virtual void handle_malformed_record() = 0;
+  // See DirectoryClient::handle_relayed_push.
+  virtual void handle_directory_notice(TimePoint now, ByteView record) = 0;
 
   // Whether `credential` asks for a direct session with this member.
   virtual bool is_responder(ByteView credential) const = 0;

@@ -448,6 +448,11 @@ void MediaSession::handle_media_record(TimePoint now, MemberId sender,
                                         !dependencies_.directory.is_member();
 }
 
+void MediaSession::handle_directory_notice(TimePoint now, ByteView record) {
+  dependencies_.directory.handle_relayed_push(now, record);
+  dependencies_.is_directory_changed = true;
+}
+
 void MediaSession::remove_peer(TimePoint now, Peer& peer) {
   control_.handle_departure(now, peer);
   direct_sessions_.close_sessions(now, peer);

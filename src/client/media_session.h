@@ -167,6 +167,7 @@ class MediaSession final : private TransportMember, private link::EndpointHandle
     sender_.handle_dropped_packet(now, record.header, peers_.find_slots(record.header.receivers));
   }
   void handle_malformed_record() override { ++dependencies_.statistics.malformed_record_count; }
+  void handle_directory_notice(TimePoint now, ByteView record) override;
   bool is_responder(ByteView credential) const override {
     return direct_sessions_.is_responder(credential);
   }

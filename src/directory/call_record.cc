@@ -311,7 +311,9 @@ void CallRecord::remove_member(MemberId id, RemovalReason reason, uint64_t reque
     add_event(CallEvent::Type::kMemberLeft, roster.find_member(id), secret->join_ms(),
               secret->earliest_join_ms());
   }
-  std::erase_if(roster.members, [&](const Member& member) { return member.id == id; });
+  const Member* member = roster.find_member(id);
+  const membership::Locators locators = member ? member->locators : membership::Locators{};
+  std::erase_if(roster.members, [&](const Member& other) { return other.id == id; });
   if (roster.removals.size() < kMaxCallSize) roster.removals.push_back({id, reason});
   if (secret == secrets.end()) return;
   proto::Departure& departure =
@@ -323,8 +325,11 @@ void CallRecord::remove_member(MemberId id, RemovalReason reason, uint64_t reque
   departure.set_reason(to_integer(reason));
   departure.set_request_nonce(request_nonce);
   if (reason != RemovalReason::kLeft) {
-    departure.mutable_removed_member()->set_incarnation(secret->incarnation());
-    departure.mutable_removed_member()->set_address(secret->address());
+    proto::MemberSecret& removed = *departure.mutable_removed_member();
+    removed.set_member_id(secret->member_id());
+    removed.set_incarnation(secret->incarnation());
+    removed.set_address(secret->address());
+    for (const RelayId relay : locators.relays) removed.add_relays(to_integer(relay));
   }
   secrets.erase(secret);
 }

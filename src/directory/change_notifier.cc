@@ -15,6 +15,8 @@ constexpr Duration kFirstCheckDelay = 1s;
 constexpr uint32_t kMaxRemovalAttempt = membership::kSilenceTimeout / membership::kRetryInterval;
 // Queries back off to about one per poll interval.
 constexpr uint32_t kMaxQuerySpacing = 32;
+// Later attempts would mostly be for crashed members.
+constexpr uint32_t kMaxRelayedAttempt = 2;
 // About a tenth of a core.
 constexpr double kMaxChecksPerSecond = 8000;
 // More calls than a node changes within kFirstCheckDelay. Their members reconnect at a rate that it
@@ -33,13 +35,15 @@ proto::Delivery make_delivery(const Shard& shard, const std::string& call_name, 
 }  // namespace
 
 ChangeNotifier::ChangeNotifier(NodeContext& context, RegisterStore& store, PeerNetwork& network,
-                               Proposer& proposer, const WatchService& watches, DatagramSink& sink)
+                               Proposer& proposer, const WatchService& watches, DatagramSink& sink,
+                               DatagramSink& relay_sink)
     : context_(context),
       store_(store),
       network_(network),
       proposer_(proposer),
       watches_(watches),
       sink_(sink),
+      relayed_push_(context, relay_sink),
       check_limiter_(kMaxChecksPerSecond, kMaxTimerBurst) {
   // The changes made just before the restart were not checked, so they lack the stored flag.
   std::vector<std::tuple<bool, uint64_t, uint32_t, std::string_view>> calls;
@@ -164,6 +168,7 @@ void ChangeNotifier::run_check(DeliveryCheck check) {
     store_.set_delivery_overdue(shard, call_name, true);
     for (const proto::MemberSecret* member : members)
       notify_unless_watching(call_name, *entry, *member);
+    push_through_relays(check, *entry, members);
     // A member that reconnects then need not wait for this round.
     if (entry->get_committed_version() < check.version && !proposer_.has_operations(call_name)) {
       proposer_.submit_operation(shard, call_name, {.kind = Operation::Kind::kRewrite}, nullptr);
@@ -198,13 +203,29 @@ std::vector<const proto::MemberSecret*> ChangeNotifier::list_uninformed_members(
   return members;
 }
 
+void ChangeNotifier::push_through_relays(const DeliveryCheck& check, const Register& entry,
+                                         std::vector<const proto::MemberSecret*> members) {
+  if (check.attempt > kMaxRelayedAttempt || entry.get_committed_version() < check.version ||
+      context_.now < context_.get_shedding_end()) {
+    return;
+  }
+  // The others may have confirmed the change to a peer that has yet to answer the first query.
+  std::erase_if(members, [&](const proto::MemberSecret* member) {
+    return check.attempt == 1 && !is_watching(check.call_name, *member);
+  });
+  relayed_push_.push_commit(*entry.commit, members);
+}
+
+bool ChangeNotifier::is_watching(const std::string& call_name,
+                                 const proto::MemberSecret& member) const {
+  return std::ranges::count(watches_.get_watchers(call_name), member.incarnation(),
+                            &ClientSession::incarnation) > 0;
+}
+
 void ChangeNotifier::notify_unless_watching(const std::string& call_name, const Register& entry,
                                             const proto::MemberSecret& member) {
-  if (context_.now >= context_.get_shedding_end() &&
-      std::ranges::count(watches_.get_watchers(call_name), member.incarnation(),
-                         &ClientSession::incarnation) == 0) {
+  if (context_.now >= context_.get_shedding_end() && !is_watching(call_name, member))
     request_reconnection(sink_, entry, member);
-  }
 }
 
 }  // namespace listcast::directory

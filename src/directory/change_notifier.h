@@ -1,5 +1,6 @@
 #pragma once
 
+#include "directory/relayed_push.h"
 #include "directory/watch_service.h"
 
 namespace listcast::directory {
@@ -10,7 +11,8 @@ namespace listcast::directory {
 class ChangeNotifier {
  public:
   ChangeNotifier(NodeContext& context, RegisterStore& store, PeerNetwork& network,
-                 Proposer& proposer, const WatchService& watches, DatagramSink& sink);
+                 Proposer& proposer, const WatchService& watches, DatagramSink& sink,
+                 DatagramSink& relay_sink);
 
   // The register may have a new value.
   void handle_value(Shard& shard, const std::string& call_name);
@@ -47,6 +49,9 @@ class ChangeNotifier {
   std::vector<const proto::MemberSecret*> list_uninformed_members(const DeliveryCheck& check,
                                                                   const UndeliveredCall& call,
                                                                   const Register& entry) const;
+  void push_through_relays(const DeliveryCheck& check, const Register& entry,
+                           std::vector<const proto::MemberSecret*> members);
+  bool is_watching(const std::string& call_name, const proto::MemberSecret& member) const;
   void notify_unless_watching(const std::string& call_name, const Register& entry,
                               const proto::MemberSecret& member);
 
@@ -56,6 +61,7 @@ class ChangeNotifier {
   Proposer& proposer_;
   const WatchService& watches_;
   DatagramSink& sink_;
+  RelayedPush relayed_push_;
   absl::flat_hash_map<std::string, UndeliveredCall> calls_;
   // The first check of a new change never waits for the limiter.
   TimerQueue<DeliveryCheck> first_checks_;

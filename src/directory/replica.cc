@@ -55,7 +55,8 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
         expiry_(context_, network_, proposer_, presence_, environment.client_sink,
                 environment.relay_sink),
         watches_(context_, store_, network_, proposer_, presence_, expiry_),
-        notifier_(context_, store_, network_, proposer_, watches_, environment.client_sink),
+        notifier_(context_, store_, network_, proposer_, watches_, environment.client_sink,
+                  environment.relay_sink),
         clients_(context_, network_, archive_, watches_, expiry_, notifier_,
                  environment.client_sink) {}
 

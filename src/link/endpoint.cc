@@ -127,9 +127,9 @@ void Endpoint::handle_datagram(TimePoint now, const SocketAddress& source, Mutab
     return;
   }
   if (get_version(datagram[0]) != kProtocolVersion) {
-    if (const Bytes answer = handler_.answer_foreign_datagram(now, datagram); !answer.empty())
-      return sink_.send_datagram(source, answer);
-    ++statistics_.unsupported_version_count;
+    const std::optional<Bytes> answer = handler_.answer_foreign_datagram(now, datagram);
+    if (!answer) ++statistics_.unsupported_version_count;
+    if (answer && !answer->empty()) sink_.send_datagram(source, *answer);
     return;
   }
   switch (get_datagram_type(datagram[0])) {

@@ -33,9 +33,11 @@ class EndpointHandler {
   // with a handshake. Without one, it repeats its datagram.
   virtual bool invites_handshakes(TimePoint /*now*/) const { return true; }
 
-  // `datagram` is not of this link version. Returns the reply to its source, or nothing to count it
-  // as unsupported.
-  virtual Bytes answer_foreign_datagram(TimePoint /*now*/, ByteView /*datagram*/) { return {}; }
+  // `datagram` is not of this link version. Returns the reply to its source, which may be empty, or
+  // nothing to count it as unsupported.
+  virtual std::optional<Bytes> answer_foreign_datagram(TimePoint /*now*/, ByteView /*datagram*/) {
+    return std::nullopt;
+  }
 
   // The session can carry records. An accepted session is new, and has proved its credential and
   // address. A session from connect() reports this again after each reconnection, in which case

@@ -97,6 +97,13 @@ void DirectoryClient::accept_removal_proof(TimePoint now, ByteView proof) {
   session_->accept_removal_proof(now, proof);
 }
 
+void DirectoryClient::handle_relayed_push(TimePoint now, ByteView chunk) {
+  const std::optional<proto::Response> response = session_->relayed_push_.add_chunk(chunk);
+  if (!response) return;
+  accept_signed_roster(now, as_bytes(response->signed_roster()));
+  accept_removal_proof(now, as_bytes(response->removal_proof()));
+}
+
 std::string DirectoryClient::get_removal_proof() const {
   return session_->removal_proof_.empty() ? make_removal_proof(session_->signed_roster_)
                                           : session_->removal_proof_;

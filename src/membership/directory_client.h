@@ -145,6 +145,8 @@ class DirectoryClient {
   // Reports MemberRemoved if `proof` (see make_removal_proof) is authentic, newer and lacks this
   // member.
   void accept_removal_proof(TimePoint now, ByteView proof);
+  // Takes a part of a roster or of a removal proof that a replica has sent through a relay.
+  void handle_relayed_push(TimePoint now, ByteView chunk);
   // Returns the proof of the latest roster, which may be one that only a proof has told of.
   std::string get_removal_proof() const;
 

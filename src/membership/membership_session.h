@@ -117,7 +117,8 @@ class MembershipSession final : ReplicaConnections::Listener, RequestTracker::Li
   MemberId member_id_{};
   Roster roster_;
   Bytes signed_roster_;
-  // Set if a peer has reported the removal.
+  ResponseAssembler relayed_push_;
+  // Set if a peer or a relay has reported the removal.
   std::string removal_proof_;
   // The version at which the directory confirmed that this incarnation is not a member.
   RosterVersion final_version_ = 0;

@@ -345,10 +345,9 @@ void ReplicaConnections::handle_record(TimePoint now, link::Session& session, ui
   proto::Response response;
   if (type == kMessageRecordType && response.ParseFromArray(record.data(), record.size()))
     return handle_response(now, rank, response);
-  proto::ResponseChunk chunk;
-  if (type != kChunkRecordType || !chunk.ParseFromArray(record.data(), record.size())) return;
-  const std::optional<std::string> bytes = connections_[rank].assembler.add_chunk(chunk);
-  if (bytes && response.ParseFromString(*bytes)) handle_response(now, rank, response);
+  if (type != kChunkRecordType) return;
+  if (const auto assembled = connections_[rank].assembler.add_chunk(record))
+    handle_response(now, rank, *assembled);
 }
 
 void ReplicaConnections::handle_response(TimePoint now, size_t rank,

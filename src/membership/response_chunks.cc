@@ -27,8 +27,12 @@ std::vector<proto::ResponseChunk> split_response(const std::string& bytes) {
   return chunks;
 }
 
-std::optional<std::string> ResponseAssembler::add_chunk(const proto::ResponseChunk& chunk) {
-  if (chunk.count() > kMaxChunkCount || chunk.index() >= chunk.count()) return std::nullopt;
+std::optional<proto::Response> ResponseAssembler::add_chunk(ByteView record) {
+  proto::ResponseChunk chunk;
+  if (!chunk.ParseFromArray(record.data(), record.size()) || chunk.count() > kMaxChunkCount ||
+      chunk.index() >= chunk.count()) {
+    return std::nullopt;
+  }
   if (std::exchange(response_hash_, chunk.response_hash()) != chunk.response_hash() ||
       chunks_.size() != chunk.count()) {
     chunks_.assign(chunk.count(), {});
@@ -37,7 +41,9 @@ std::optional<std::string> ResponseAssembler::add_chunk(const proto::ResponseChu
   if (std::ranges::any_of(chunks_, &std::string::empty)) return std::nullopt;
   std::string bytes;
   for (const std::string& data : std::exchange(chunks_, {})) bytes += data;
-  return bytes;
+  proto::Response response;
+  if (!response.ParseFromString(bytes)) return std::nullopt;
+  return response;
 }
 
 }  // namespace listcast::membership

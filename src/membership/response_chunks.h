@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/bytes.h"
 #include "membership/messages.pb.h"
 
 namespace listcast::membership {
@@ -15,8 +16,8 @@ std::vector<proto::ResponseChunk> split_response(const std::string& bytes);
 // Collects the chunks of the response that began to arrive last.
 class ResponseAssembler {
  public:
-  // Returns the serialized response once it is complete.
-  std::optional<std::string> add_chunk(const proto::ResponseChunk& chunk);
+  // `record` is a serialized ResponseChunk. Returns the response once it is complete.
+  std::optional<proto::Response> add_chunk(ByteView record);
 
  private:
   uint64_t response_hash_ = 0;

@@ -123,7 +123,9 @@ class Attachments final : private link::EndpointHandler {
   };
 
   std::optional<Key> find_handshake_key(TimePoint now, ByteView credential) override;
-  Bytes answer_foreign_datagram(TimePoint now, ByteView datagram) override;
+  std::optional<Bytes> answer_foreign_datagram(TimePoint now, ByteView datagram) override;
+  // Returns false unless `datagram` is an auth::MemberNotice.
+  bool forward_member_notice(TimePoint now, ByteView datagram);
   void handle_established(TimePoint now, link::Session& session) override;
   void handle_record(TimePoint now, link::Session& session, uint8_t type, ByteView record) override;
   void prefetch_state(const link::Session& session) const override {

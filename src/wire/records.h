@@ -24,6 +24,7 @@ inline constexpr uint8_t kPlacementRecord = 16;          // Relay to relay
 inline constexpr uint8_t kAssignmentRecord = 17;         // Client to relay
 inline constexpr uint8_t kGatewayCredentialRecord = 18;  // Gateway to relay
 inline constexpr uint8_t kLossReportRecord = 19;         // Client to relay
+inline constexpr uint8_t kDirectoryNoticeRecord = 26;    // Relay to client
 // Only on a shared session, which has neither uplink nor downlink media records.
 inline constexpr uint8_t kSharedMediaRecord = 20;  // Both directions
 inline constexpr uint8_t kMemberListRecord = 21;   // Gateway to relay

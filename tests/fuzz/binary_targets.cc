@@ -1,9 +1,11 @@
 // The parsers of binary network input.
 #include <algorithm>
 
+#include "auth/member_notice.h"
 #include "auth/ticket.h"
 #include "client/receive/reorder_buffer.h"
 #include "link/handshake.h"
+#include "membership/response_chunks.h"
 #include "membership/roster_codec.h"
 #include "membership/signed_roster.h"
 #include "telemetry/probe.h"
@@ -201,12 +203,32 @@ void parse_roster(ByteView input) {
                  "a roster survives encoding");
 }
 
+std::vector<Bytes> make_member_notices() {
+  SeededRandom random(1);
+  membership::proto::Response response;
+  response.set_signed_roster(std::string(as_text(make_rosters().front())));
+  const auto chunks = membership::split_response(response.SerializeAsString());
+  return {auth::encode_member_notice(
+      kTicketKey, {.members = {MemberId{1}}, .payload = copy_bytes(chunks[0].SerializeAsString())},
+      random)};
+}
+
+void receive_member_notice(ByteView input) {
+  const auto notice = auth::decode_member_notice({kTicketKey}, input);
+  if (!notice) return;
+  check_property(notice->members.size() <= kMaxCallSize && notice->payload.size() < input.size(),
+                 "a member notice is bounded");
+  if (const auto response = membership::ResponseAssembler().add_chunk(notice->payload))
+    parse_roster(as_bytes(response->signed_roster()));
+}
+
 [[maybe_unused]] const bool kAreRegistered[] = {
     register_target("wire_records", {make_records, parse_records}),
     register_target("media_packets", {make_packets, receive_packets}),
     register_target("handshake", {make_handshakes, answer_handshake}),
     register_target("probe", {make_probes, parse_probe}),
     register_target("loss_report", {make_loss_reports, receive_loss_report}),
+    register_target("member_notice", {make_member_notices, receive_member_notice}),
     register_target("roster", {make_rosters, parse_roster})};
 
 }  // namespace

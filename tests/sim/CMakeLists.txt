@@ -31,13 +31,15 @@ foreach(seed 6008352 6013214 6030894 7005576 7023803 7031182 7060523 7096146)
 endforeach()
 # A reordered datagram is reported as missing together with those of an old partition.
 add_test(NAME sim.seed_16010165 COMMAND listcast-sim --seed 16010165)
+# A NAT rebinds just after all relays were cut off.
+add_test(NAME sim.seed_13001913 COMMAND listcast-sim --seed 13001913)
 # A disturbance multiplied the relays' traffic by five.
 add_test(NAME sim.seed_13021892 COMMAND listcast-sim --seed 13021892)
 # A client leaves during a partition of 3 s, so its relay misses the close frame.
 add_test(NAME sim.seed_40003942 COMMAND listcast-sim --seed 40003942)
 # Known issues (docs/known-issues.md).
-set(failing_seeds 16009302 12002604 13007342 13021546 22002537 13001913)
-set(failed_promises C5 C5 Q5 Q5 Q5 P2)
+set(failing_seeds 16009302 12002604 13007342 13021546 22002537)
+set(failed_promises C5 C5 Q5 Q5 Q5)
 foreach(seed promise IN ZIP_LISTS failing_seeds failed_promises)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed} --expect-failure ${promise})
 endforeach()
@@ -82,14 +84,18 @@ endforeach()
 foreach(seed 892 20370 183 34121 201583 101740)
   add_test(NAME sim.gateways.seed_${seed} COMMAND listcast-sim --gateways --seed ${seed})
 endforeach()
+# All members are on a gateway without the directory, and another one joins and leaves at once.
+foreach(seed 409336 408802)
+  add_test(NAME sim.gateways.seed_${seed} COMMAND listcast-sim --gateways --seed ${seed})
+endforeach()
 # The members of a call leave a gateway without relays at different times, or as its relays return.
 # A sender moves in the middle of a frame, after its receivers, or after lost packets.
 foreach(seed 101927 301449 202430 1004647 1014425 408803)
   add_test(NAME sim.gateways.seed_${seed} COMMAND listcast-sim --gateways --seed ${seed})
 endforeach()
 # Known issues (docs/known-issues.md).
-set(failing_seeds 406275 409336)
-set(failed_promises P5 P2)
+set(failing_seeds 406275)
+set(failed_promises P5)
 foreach(seed promise IN ZIP_LISTS failing_seeds failed_promises)
   add_test(NAME sim.gateways.seed_${seed}
     COMMAND listcast-sim --gateways --seed ${seed} --expect-failure ${promise})

@@ -12,6 +12,11 @@ bool has_one_ip_version(const cluster::ClusterConfig& cluster) {
   return ipv4_count == 0 || ipv4_count == cluster.relays.size() + cluster.directories.size();
 }
 
+bool has_direct_path(const Peer& peer) {
+  const link::Session* session = peer.find_direct_session();
+  return session != nullptr && session->is_responsive();
+}
+
 }  // namespace
 
 bool can_republish_address(const cluster::ClusterConfig& cluster, const PeerTable& peers,
@@ -24,8 +29,7 @@ bool can_republish_address(const cluster::ClusterConfig& cluster, const PeerTabl
       });
   bool needs_own_version = false;
   for (const Peer& peer : peers.list_peers()) {
-    const link::Session* session = peer.find_direct_session();
-    needs_own_version |= session != nullptr && session->is_responsive();
+    needs_own_version |= has_direct_path(peer);
     const std::optional<SocketAddress>& address = peer.member.locators.reflexive_address;
     if (!address || !own_address) continue;
     if (address->is_ipv4() != own_address->is_ipv4()) {
@@ -142,14 +146,17 @@ bool LocatorPublisher::keep_saved_relay(TimePoint now, const membership::Member&
 
 // Without a relay, only the directory can see that the NAT has given this client a new address.
 bool LocatorPublisher::send_keepalive(TimePoint now) {
-  keepalive_time_ = attachments_.has_relay()
-                        ? kNever
-                        : std::min(keepalive_time_, now + attachments_.get_keepalive_interval());
+  const bool had_relay = std::exchange(has_relay_, attachments_.has_relay());
+  keepalive_time_ =
+      has_relay_ ? kNever : std::min(keepalive_time_, now + attachments_.get_keepalive_interval());
+  // The address may have changed before the relays' failure was detected. A responsive direct
+  // session shows that by its own failure, and a new one is active after a round trip.
+  if (had_relay && !has_relay_ && std::ranges::none_of(peers_.list_peers(), has_direct_path))
+    keepalive_time_ = now + kTiming.max_round_trip;
   if (now < keepalive_time_) return false;
   keepalive_time_ = now + attachments_.get_keepalive_interval();
   const bool is_heard = std::ranges::any_of(peers_.list_peers(), [&](const Peer& peer) {
-    const link::Session* session = peer.find_direct_session();
-    return session != nullptr && session->is_responsive() && session->is_active(now);
+    return has_direct_path(peer) && peer.find_direct_session()->is_active(now);
   });
   if (!is_heard) directory_.send_keepalive(now);
   return !is_heard;
@@ -161,9 +168,8 @@ bool LocatorPublisher::republish_address(TimePoint now, const membership::Member
   PeerMask unreachable_peers = 0;
   if (!attachments_.has_relay() && member.grants.can_share_address) {
     for (const Peer& peer : peers_.list_peers()) {
-      const link::Session* session = peer.find_direct_session();
       if (peer.local_member == nullptr && peer.member.grants.can_share_address &&
-          (session == nullptr || !session->is_responsive()))
+          !has_direct_path(peer))
         unreachable_peers |= to_bit(peer.slot);
     }
   }

@@ -1,5 +1,7 @@
 #include "tests/unit/client/call_fixture.h"
 
+#include "base/sessionless_datagram.h"
+
 namespace listcast::client {
 namespace {
 
@@ -253,6 +255,10 @@ void CallFixture::route_datagram(testing::MemoryNetwork::Datagram datagram) {
   if (source_relay && destination_relay &&
       (source_relay->is_isolated || destination_relay->is_isolated ||
        source_relay->partition != destination_relay->partition)) {
+    return;
+  }
+  if (!delivers_member_notices_ && !datagram.bytes.empty() &&
+      datagram.bytes[0] == to_integer(SessionlessDatagram::kMemberNotice)) {
     return;
   }
   const size_t source_site = sender ? sender->site : node_sites_[datagram.source];

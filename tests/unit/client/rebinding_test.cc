@@ -29,6 +29,16 @@ TEST_P(RebindingTest, AudioResumesWhenTheDirectoryReturnsWithANewSession) {
   EXPECT_EQ(summarize_worst(kAudio).delivery_ratio, 1);
 }
 
+TEST_P(RebindingTest, MemberThatLosesItsRelaysAndItsAddressTogetherAppliesAChangeInTime) {
+  add_participants(3, 2);
+  start_call({});
+  participants_[0].is_cut_off_from_relays = true;
+  rebind_nat(participants_[0]);
+  remove_member(participants_[1]);
+  run_for(2s);
+  EXPECT_EQ(participants_[0].core.get_roster().members.size(), 2);
+}
+
 TEST_P(RebindingTest, PeerWithoutAFilterPassesTheAddressOnWithoutTheDirectory) {
   add_participants(4, 2);
   participants_[1].has_filtering_nat = false;

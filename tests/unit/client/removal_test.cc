@@ -53,6 +53,22 @@ TEST_P(RemovalTest, SilentMemberWithoutDirectoryLearnsWithinTwoSeconds) {
   EXPECT_EQ(participants_[0].removal, RemovalReason::kRemoved);
 }
 
+TEST_P(RemovalTest, CallWithoutDirectoryLearnsOfAKickAndOfItsEndThroughItsRelays) {
+  delivers_member_notices_ = true;
+  add_participants(3, 2);
+  join_all();
+  run_for(3s);
+  for (Participant& participant : participants_) participant.is_cut_off_from_directory = true;
+  remove_member(participants_[0]);
+  run_for(2s);
+  EXPECT_EQ(participants_[0].removal, RemovalReason::kRemoved);
+  for (const size_t index : {1, 2})
+    EXPECT_EQ(participants_[index].core.get_roster().members.size(), 2);
+  remove_member(participants_[1], directory::AdminRequest::Action::kEnd);
+  run_for(2s);
+  for (const size_t index : {1, 2}) EXPECT_TRUE(participants_[index].removal);
+}
+
 TEST_P(RemovalTest, SilentMemberLearnsWithinTwoSecondsOfRegainingItsPeers) {
   add_participants(5, 2);
   join_all();
