@@ -135,15 +135,20 @@ DataSendResult ClientCore::send_data(TimePoint now, std::span<const std::uint8_t
                                      const DataOptions& options, std::uint64_t reliable_id) {
   MediaSession* session = implementation_->find_media_session();
   if (session == nullptr) return {ErrorCode::kNotJoined};
-  const uint64_t id =
-      options.is_reliable && reliable_id != 0 ? reliable_id : ++implementation_->last_data_id;
-  const ErrorCode error = session->get_data_exchange().send_message(now, id, payload, options);
+  const bool has_driver_id = options.is_reliable && reliable_id != 0;
+  const uint64_t id = has_driver_id ? reliable_id : ++implementation_->last_data_id;
+  const ErrorCode error = session->get_data_exchange().send_message(
+      now, id, payload, options, has_driver_id && implementation_->may_repeat_data);
   return {error, error == ErrorCode::kOk ? id : 0};
 }
 
-void ClientCore::refuse_repeated_data() {
+void ClientCore::end_data_repetitions() {
+  implementation_->may_repeat_data = false;
+}
+
+void ClientCore::refuse_repeated_data(bool refuses) {
   if (MediaSession* session = implementation_->find_media_session())
-    session->get_data_exchange().refuse_repetitions();
+    session->get_data_exchange().set_refuses_repetitions(refuses);
 }
 
 void ClientCore::confirm_data(std::uint32_t sender_id, std::uint64_t message_id) {

@@ -170,11 +170,14 @@ class ClientCore {
   // can then repeat them after a resumption, because receivers drop an id that has not increased.
   DataSendResult send_data(TimePoint now, std::span<const std::uint8_t> payload,
                            const DataOptions& options, std::uint64_t reliable_id = 0);
+  // No predecessor has sent the messages that follow. Until this call, a receiver that has called
+  // refuse_repeated_data can be unconfirmed for those with a `reliable_id`.
+  void end_data_repetitions();
   // Confirms the sender's reliable messages up to `message_id`. See ClientOptions::confirms_data.
   void confirm_data(std::uint32_t sender_id, std::uint64_t message_id);
-  // For a resumed core whose user has forgotten the ids that it received. What its predecessors
+  // For a new core whose user has forgotten the ids that it received. What its predecessors
   // have not confirmed is then reported to the senders, instead of arriving twice.
-  void refuse_repeated_data();
+  void refuse_repeated_data(bool refuses = true);
 
   // Sending. Tracks can be published in any state and persist across incarnations, with sequence
   // numbers that restart at 0.

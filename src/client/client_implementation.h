@@ -48,6 +48,8 @@ class ClientCore::Implementation final : private SharedPort::Client {
   SourceFilter public_source_filter;
   ClientStatistics statistics;
   uint64_t last_data_id = 0;
+  // From a resumption until ClientCore::end_data_repetitions.
+  bool may_repeat_data = false;
   membership::RemovalReason removal_reason = membership::RemovalReason::kUnknown;
 
  private:

@@ -137,6 +137,7 @@ void ClientCore::Implementation::resume(TimePoint now, const std::string& bytes,
   const membership::MemberCredentials credentials = read_credentials(state, epoch);
   start_membership(now, crypto::KeyPair::from_secret(read_key(state.secret_key())), epoch);
   last_data_id = epoch << kEpochShift;
+  may_repeat_data = true;
   if (!current_->directory.resume(now, credentials)) {
     suspend(now);
     throw std::invalid_argument("the resumption state has no valid token or roster");

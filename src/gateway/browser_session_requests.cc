@@ -279,7 +279,8 @@ void BrowserSession::handle_request(const DataRequest& request) {
   require_state({State::kActive});
   for (const auto& [member_id, id] : request.received_ids)
     client_->core.confirm_data(member_id, id);
-  for (const auto& [id, payload, options] : request.messages) {
+  for (const auto& [id, payload, options, is_repeated] : request.messages) {
+    if (options.is_reliable && !is_repeated) client_->core.end_data_repetitions();
     const ErrorCode error = client_->core.send_data(now_, as_bytes(payload), options, id).error;
     if (error != ErrorCode::kOk && options.is_reliable) send_event(DataResultEvent{{id}, error});
   }

@@ -175,6 +175,7 @@ DataRequest read_data(const json& message) {
     data.options = {read_limited_text(entry, "topic", kMaxDataTopicBytes),
                     {recipients.begin(), recipients.end()},
                     data.id != 0};
+    data.is_repeated = read_flag(entry, "repeated", false);
     if (!absl::Base64Unescape(read_text(entry, "payload"), &data.payload))
       throw SignalingError("invalid_message", "expected a field \"payload\" in base64");
   }

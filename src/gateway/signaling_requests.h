@@ -125,6 +125,8 @@ struct OutgoingData {
   uint64_t id = 0;
   std::string payload;
   DataOptions options;
+  // The browser has passed it to an earlier gateway too.
+  bool is_repeated = false;
 };
 
 struct DataRequest {

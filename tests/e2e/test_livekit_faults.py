@@ -145,6 +145,20 @@ def test_older_native_sdk_continues_at_another_gateway(call):
     check_gateway_fault(call, GATEWAYS[0], signal.SIGKILL, gap_limit=2, senders=["ned"])
 
 
+def test_member_that_joins_later_gets_no_replay_of_an_old_message(call):
+    """livekit-client sends its last message again after each resumption."""
+    ann, joe = call.clients["ann"], call.start_node_client()
+    ann.publish_texts(["old"], topic="chat")
+    wait_until(lambda: call.clients["wes"].list_texts("ann", "chat"))
+    joe.connect_room(call.get_url("site-2"), call.create_livekit_token("joe"))
+    time.sleep(1.5)  # A record follows a change within a second.
+    call.cluster.processes[GATEWAYS[0]].kill()
+    wait_until(lambda: ann.list_events("reconnected"))
+    ann.publish_texts(["new"], topic="chat")
+    wait_until(lambda: "new" in joe.list_texts("ann", "chat"))
+    assert joe.list_texts("ann", "chat") == ["new"]
+
+
 def test_promises_hold_while_relays_and_directory_nodes_fail(call):
     """test_livekit_network.py has P6, and the test of a kick has P3."""
     ann, joe = call.clients["ann"], call.start_node_client()

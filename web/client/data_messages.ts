@@ -131,7 +131,7 @@ export class DataMessages {
       id: this.receivedIds.get(member_id) ?? 0,
     }));
     if (!this.sendMessage({ type: "data", messages, confirmations })) return;
-    this.unsent.splice(0, messages.length);
+    for (const message of this.unsent.splice(0, messages.length)) message.repeated = true;
     this.unconfirmedSenders.clear();
     this.timer = setTimeout(() => {
       this.timer = undefined;

@@ -107,9 +107,10 @@ export interface OutgoingData {
   topic: string;
   recipients: string[];
   payload: string;
+  repeated?: boolean;
 }
 
-export interface IncomingData extends Omit<OutgoingData, "recipients"> {
+export interface IncomingData extends Omit<OutgoingData, "recipients" | "repeated"> {
   member_id: number;
   identity: string;
 }

@@ -28,7 +28,7 @@ void DataExchange::set_member(const membership::Member& member) {
 }
 
 ErrorCode DataExchange::send_message(TimePoint now, uint64_t message_id, ByteView payload,
-                                     const DataOptions& options) {
+                                     const DataOptions& options, bool may_be_repeated) {
   if (payload.size() > kMaxDataBytes) return ErrorCode::kPayloadTooLarge;
   if (options.topic.size() > kMaxDataTopicBytes ||
       options.recipients.size() > kMaxDataRecipientCount)
@@ -42,6 +42,7 @@ ErrorCode DataExchange::send_message(TimePoint now, uint64_t message_id, ByteVie
   proto::DataContent content;
   content.set_message_id(message_id);
   content.set_topic(options.topic);
+  content.set_may_be_repeated(may_be_repeated);
   content.set_payload(std::string(as_text(payload)));
   const auto data =
       std::make_shared<const OutgoingData>(OutgoingData{message_id, content.SerializeAsString()});
@@ -76,14 +77,15 @@ void DataExchange::handle_frame(TimePoint now, const Peer& peer, const std::stri
         frame.acknowledgement().epoch() > channel.sender.get_receiver_epoch()) {
       complete_messages(channel.sender.abandon_messages(), &peer);
     }
-    complete_messages(channel.sender.handle_acknowledgement(now, frame.acknowledgement()), nullptr);
+    for (const uint64_t id : channel.sender.handle_acknowledgement(now, frame.acknowledgement()))
+      complete_messages({id}, id <= frame.acknowledgement().refused_id() ? &peer : nullptr);
     next_deadline_ = now;
     return;
   }
   if (!accepts_sender(peer)) return;
   if (frame.has_reliable()) {
     if (!refuses_repetitions_ || frame.reliable().receiver_epoch() >= epoch_)
-      channel.receiver.handle_fragment(frame.reliable());
+      channel.receiver.handle_fragment(frame.reliable(), refuses_repetitions_);
     channel.needs_acknowledgement = true;
     channel.is_request_repeated |= frame.reliable().is_repeated();
     next_deadline_ = std::min(next_deadline_, now + kAcknowledgementDelay);

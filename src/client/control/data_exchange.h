@@ -16,11 +16,11 @@ class DataExchange {
   // For a resumed member.
   void set_epoch(uint64_t epoch) { epoch_ = epoch; }
   // See ClientCore::refuse_repeated_data.
-  void refuse_repetitions() { refuses_repetitions_ = true; }
+  void set_refuses_repetitions(bool refuses) { refuses_repetitions_ = refuses; }
   // `member` is this client, with the source filter that it applies. Call it for each roster too.
   void set_member(const membership::Member& member);
   ErrorCode send_message(TimePoint now, uint64_t message_id, ByteView payload,
-                         const DataOptions& options);
+                         const DataOptions& options, bool may_be_repeated);
   // `bytes` is a DataFrame.
   void handle_frame(TimePoint now, const Peer& peer, const std::string& bytes);
   bool has_events() const { return !results_.empty() || !readable_senders_.empty(); }

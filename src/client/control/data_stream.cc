@@ -154,7 +154,8 @@ std::optional<proto::DataFrame> DataSender::poll_lossy_frame(TimePoint now) {
   return frame;
 }
 
-void DataReceiver::handle_fragment(const proto::ReliableFragment& fragment) {
+void DataReceiver::handle_fragment(const proto::ReliableFragment& fragment,
+                                   bool refuses_repetitions) {
   if (fragment.window_start() > confirmed_end_) {
     confirmed_end_ = fragment.window_start();
     taken_end_ = std::max(taken_end_, confirmed_end_);
@@ -173,7 +174,8 @@ void DataReceiver::handle_fragment(const proto::ReliableFragment& fragment) {
   while (const auto entry = fragments_.extract(received_end_)) {
     ++received_end_;
     if (partial_content_.size() <= kMaxContentBytes) partial_content_ += entry.mapped().bytes();
-    if (entry.mapped().is_last()) add_message(std::exchange(partial_content_, {}), true);
+    if (entry.mapped().is_last())
+      add_message(std::exchange(partial_content_, {}), true, refuses_repetitions);
   }
 }
 
@@ -189,13 +191,17 @@ void DataReceiver::handle_fragment(const proto::LossyFragment& fragment) {
   add_message(absl::StrJoin(std::exchange(entry->second, {}), ""), false);
 }
 
-void DataReceiver::add_message(const std::string& content, bool is_reliable) {
+void DataReceiver::add_message(const std::string& content, bool is_reliable,
+                               bool refuses_repetitions) {
   proto::DataContent fields;
   if (!fields.ParseFromString(content) || fields.topic().size() > kMaxDataTopicBytes ||
       fields.payload().size() > kMaxDataBytes) {
     return;
   }
-  if (is_reliable && fields.message_id() <= received_id_) return skip_message();
+  if (refuses_repetitions && fields.may_be_repeated() && received_id_ == 0)
+    refused_id_ = std::max(refused_id_, fields.message_id());
+  if (is_reliable && fields.message_id() <= std::max(received_id_, refused_id_))
+    return skip_message();
   if (is_reliable) received_id_ = fields.message_id();
   messages_.push_back({{.message_id = fields.message_id(),
                         .topic = fields.topic(),
@@ -247,6 +253,7 @@ proto::DataAcknowledgement DataReceiver::make_acknowledgement(uint64_t epoch) co
   acknowledgement.set_received_end(received_end_);
   acknowledgement.set_confirmed_end(confirmed_end_);
   acknowledgement.set_epoch(epoch);
+  acknowledgement.set_refused_id(refused_id_);
   return acknowledgement;
 }
 

@@ -87,7 +87,8 @@ class DataSender {
 
 class DataReceiver {
  public:
-  void handle_fragment(const proto::ReliableFragment& fragment);
+  // `refuses_repetitions` applies to messages with may_be_repeated, until another has arrived.
+  void handle_fragment(const proto::ReliableFragment& fragment, bool refuses_repetitions = false);
   void handle_fragment(const proto::LossyFragment& fragment);
   bool has_message() const { return !messages_.empty(); }
   // Requires has_message. The sender's fields are empty.
@@ -104,7 +105,7 @@ class DataReceiver {
     uint64_t end_number = 0;
   };
 
-  void add_message(const std::string& content, bool is_reliable);
+  void add_message(const std::string& content, bool is_reliable, bool refuses_repetitions = false);
   void skip_message();
 
   // Those from received_end_ on that have arrived early.
@@ -117,6 +118,7 @@ class DataReceiver {
   // Of the reliable messages in messages_ or before, and of those before.
   uint64_t received_id_ = 0;
   uint64_t taken_id_ = 0;
+  uint64_t refused_id_ = 0;
   std::deque<ReceivedMessage> messages_;
   // The id and the end of each message between confirmed_end_ and taken_end_.
   std::deque<std::pair<uint64_t, uint64_t>> unconfirmed_messages_;

@@ -26,6 +26,8 @@ constexpr size_t kMaxWaitingCount = 4096;
 constexpr size_t kMaxReceiveStateCount = 256;
 // Limits the rate of refreshed tokens.
 constexpr Duration kSafeStateDelay = 1s;
+// libwebrtc's longest retransmission timeout is 10 s.
+constexpr Duration kRepetitionTimeout = 15s;
 
 // A client drops a sender's packet unless this has increased, so it gets none twice when it moves.
 // Returns 0, which it always accepts, for an id that does not fit.
@@ -58,10 +60,10 @@ std::string serialize_packet(lk::DataPacket packet, uint32_t sender_id,
 }
 
 // A client answers it with an acknowledgement and an error, which its application does not see.
-std::string make_rpc_request() {
+std::string make_rpc_request(const std::string& gateway_identity) {
   lk::DataPacket packet;
-  packet.mutable_rpc_request()->set_id(kGatewayIdentity);
-  return serialize_packet(std::move(packet), 0, kGatewayIdentity);
+  packet.mutable_rpc_request()->set_id(gateway_identity);
+  return serialize_packet(std::move(packet), 0, gateway_identity);
 }
 
 auto create_transports(const LiveKitDataBridge::Options& options, auto transports) {
@@ -78,14 +80,22 @@ auto create_transports(const LiveKitDataBridge::Options& options, auto transport
 LiveKitDataBridge::LiveKitDataBridge(client::ClientCore& core, Options options)
     : core_(core),
       options_(std::move(options)),
+      gateway_identity_(fmt::format("{}{}", kGatewayIdentityPrefix, options_.session_id)),
       transports_(create_transports(options_, std::deque<Transport>())),
-      input_(core, transports_.back().channels, options_.connection_index,
-             [this](const nlohmann::json& fields) { report_failure(fields); }) {
+      input_(core, transports_.back().channels,
+             {options_.connection_index, options_.state.completed_sequence(),
+              std::bind_front(&LiveKitDataBridge::report_failure, this),
+              std::bind_front(&LiveKitDataBridge::handle_reply, this)}) {
   transports_.back().channels.add_channel(kReliableStreamId, kReliableLabel);
   transports_.back().channels.add_channel(kLossyStreamId, kLossyLabel);
   const livekit::state::DataState& state = options_.state;
   const bool lacks_first_packet = options_.needs_first_packet && !state.has_reliable_packets();
-  if (lacks_first_packet) waiting_deliveries_.push_back({make_rpc_request()});
+  // The reply follows everything that the client has sent to earlier gateways.
+  expects_repetitions_ =
+      options_.is_resumed && (state.answers_requests() || state.may_repeat_messages());
+  if (!expects_repetitions_) end_repetitions();
+  if (lacks_first_packet || (expects_repetitions_ && state.answers_requests()))
+    waiting_deliveries_.push_back({make_rpc_request(gateway_identity_)});
   const ConnectionRole input_role{options_.has_uplink_connection};
   if (state.may_lose_messages() ||
       (options_.is_resumed && (lacks_first_packet || !find_checkpoint(input_role)))) {
@@ -125,9 +135,11 @@ void LiveKitDataBridge::update_state(TimePoint now) {
   const auto summarize_state = [&] {
     return std::tuple(state.associations_size(), state.has_reliable_packets(),
                       state.has_numbered_packets(), state.may_lose_messages(),
-                      state.has_gap_blocks());
+                      state.has_gap_blocks(), state.completed_sequence(),
+                      state.may_repeat_messages());
   };
   const auto previous_summary = summarize_state();
+  update_progress(now);
   for (uint32_t index = 0; index < transports_.size(); ++index) {
     const sctp::Association& association = transports_[index].channels.get_association();
     // The next gateway assumes that the client knows the two channels that this one opens.
@@ -152,6 +164,33 @@ void LiveKitDataBridge::update_state(TimePoint now) {
   if (summarize_state() != previous_summary) options_.save_state();
 }
 
+void LiveKitDataBridge::update_progress(TimePoint now) {
+  livekit::state::DataState& state = options_.state;
+  const bool has_timed_out = now >= repetition_deadline_;
+  if (has_timed_out) end_repetitions();
+  if (input_.take_activity() || has_timed_out) {
+    activity_time_ = now;
+    progress_time_ = std::min(progress_time_, now + kSafeStateDelay);
+    if (!state.answers_requests()) state.set_may_repeat_messages(true);
+  }
+  if (now < progress_time_) return;
+  state.set_completed_sequence(input_.get_completed_sequence());
+  const bool is_idle = now >= activity_time_ + kSafeStateDelay;
+  if (is_idle && !expects_repetitions_) state.set_may_repeat_messages(false);
+  progress_time_ = is_idle ? kNever : now + kSafeStateDelay;
+}
+
+void LiveKitDataBridge::handle_reply(const std::string& gateway_identity) {
+  options_.state.set_answers_requests(true);
+  if (gateway_identity == gateway_identity_) end_repetitions();
+}
+
+void LiveKitDataBridge::end_repetitions() {
+  expects_repetitions_ = false;
+  repetition_deadline_ = kNever;
+  core_.end_data_repetitions();
+}
+
 void LiveKitDataBridge::restore_channels(const lk::SyncState& state) {
   for (const lk::DataChannelInfo& channel : state.data_channels()) {
     if (channel.id() < sctp::kStreamCount && channel.target() == lk::PUBLISHER)
@@ -166,6 +205,8 @@ void LiveKitDataBridge::restore_channels(const lk::SyncState& state) {
 void LiveKitDataBridge::start_association(TimePoint now, ConnectionRole role) {
   Transport& transport = get_transport(role);
   transport.is_started = true;
+  if (expects_repetitions_ && !options_.state.answers_requests())
+    repetition_deadline_ = now + kRepetitionTimeout;
   if (const std::optional<sctp::Checkpoint> checkpoint = find_checkpoint(role)) {
     if (&transport != &transports_.back()) {
       transport.channels.add_channel(kOpenedReliableStreamId, kReliableLabel);
@@ -197,7 +238,8 @@ void LiveKitDataBridge::handle_timeout(TimePoint now) {
 }
 
 TimePoint LiveKitDataBridge::get_next_deadline() const {
-  TimePoint deadline = std::min(input_.get_next_deadline(), safe_time_);
+  TimePoint deadline = 
+      std::min({input_.get_next_deadline(), safe_time_, progress_time_, repetition_deadline_});
   for (const Transport& transport : transports_) {
     if (transport.is_started)
       deadline = std::min(deadline, transport.channels.get_association().get_next_deadline());

@@ -22,6 +22,8 @@ class LiveKitDataBridge {
     bool has_uplink_connection = false;
     // Whether to make the client send a reliable packet at once.
     bool needs_first_packet = false;
+    // Differs from those of the client's earlier gateways.
+    uint64_t session_id = 0;
     std::function<void(ConnectionRole role, ByteView packet)> send_packet;
     // The client needs a token with the result of describe_state.
     std::function<void()> save_state;
@@ -79,10 +81,14 @@ class LiveKitDataBridge {
   void report_failure(const nlohmann::json& fields);
   void write_packets(TimePoint now);
   void update_state(TimePoint now);
+  void update_progress(TimePoint now);
+  void handle_reply(const std::string& gateway_identity);
+  void end_repetitions();
 
   client::ClientCore& core_;
   // Its state is the last saved one.
   Options options_;
+  const std::string gateway_identity_;
   // By ConnectionRole. The first sends to the client, and the last receives from it.
   std::deque<Transport> transports_;
   LiveKitDataInput input_;
@@ -98,6 +104,13 @@ class LiveKitDataBridge {
   size_t pending_report_count_ = 0;
   // When DataState.may_lose_messages becomes false.
   TimePoint safe_time_ = kNever;
+  // Whether the next message may be one that an earlier gateway has passed on.
+  bool expects_repetitions_ = false;
+  // When that ends, for a client that answers no request.
+  TimePoint repetition_deadline_ = kNever;
+  // When a reliable message of the client last awaited its result, and when the state follows.
+  TimePoint activity_time_;
+  TimePoint progress_time_ = kNever;
 };
 
 }  // namespace listcast::gateway

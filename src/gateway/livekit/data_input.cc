@@ -37,7 +37,7 @@ void LiveKitDataInput::read_packets(TimePoint now) {
     blocked_submission_ = read_submission(*message);
   }
   sctp::Association& association = channels_.get_association();
-  if (association.take_loss()) report_failure_({{"reason", "interrupted"}});
+  if (association.take_loss()) options_.report_failure({{"reason", "interrupted"}});
   if (now >= get_next_deadline()) {
     for (auto entry = pending_messages_.upper_bound(released_id_);
          entry != pending_messages_.end() &&
@@ -63,17 +63,27 @@ TimePoint LiveKitDataInput::get_next_deadline() const {
   return std::max(message->submission_time, progress_time_) + kMaxHoldDuration;
 }
 
+uint32_t LiveKitDataInput::get_completed_sequence() const {
+  const uint32_t open_sequence = !pending_messages_.empty()
+                                     ? pending_messages_.begin()->second.sequence
+                                 : blocked_submission_ ? blocked_submission_->sequence
+                                                       : 0;
+  return std::max(options_.completed_sequence,
+                  open_sequence != 0 ? open_sequence - 1 : last_sequence_);
+}
+
 bool LiveKitDataInput::submit_message(TimePoint now, const Submission& submission) {
   const auto& [payload, options, sequence, position] = submission;
   // The same packet gets the same id at the next gateway, so its receivers drop a repetition.
-  const uint64_t id = (uint64_t{connection_index_} << 32) + (sequence != 0 ? sequence : position);
+  const uint64_t id = (uint64_t{options_.connection_index} << 32) + (sequence != 0 ? sequence : position);
   const DataSendResult result = core_.send_data(now, as_bytes(payload), options, id);
   if (result.error == ErrorCode::kQueueFull) return false;
   if (options.is_reliable && result.error == ErrorCode::kOk) {
     pending_messages_[id] = {sequence, options.topic, position, now};
     ++held_count_;
+    has_activity_ = true;
   } else if (options.is_reliable) {
-    report_failure_({{"reason", to_string(result.error)},
+    options_.report_failure({{"reason", to_string(result.error)},
                      {"sequence", sequence},
                      {"topic", options.topic.substr(0, kMaxDataTopicBytes)}});
   }
@@ -86,7 +96,7 @@ void LiveKitDataInput::handle_result(TimePoint now, const DataResult& result) {
   if (&entry->second == find_first_held_message()) progress_time_ = now;
   held_count_ -= entry->first > released_id_;
   if (!result.unconfirmed_recipients.empty()) {
-    report_failure_({{"reason", "unconfirmed"},
+    options_.report_failure({{"reason", "unconfirmed"},
                      {"sequence", entry->second.sequence},
                      {"topic", entry->second.topic},
                      {"recipients", result.unconfirmed_recipients}});
@@ -105,16 +115,19 @@ std::optional<LiveKitDataInput::Submission> LiveKitDataInput::read_submission(
   has_reliable_packets_ |= is_reliable;
   const uint32_t sequence = is_reliable ? packet.sequence() : 0;
   if (sequence != 0) {
-    if (sequence <= last_sequence_) return std::nullopt;
+    if (sequence <= std::max(last_sequence_, options_.completed_sequence)) return std::nullopt;
     // The SDK has discarded a packet, or will repeat it too late for its order.
     if (last_sequence_ != 0 && sequence != last_sequence_ + 1)
-      report_failure_({{"reason", "skipped"}, {"sequence", last_sequence_ + 1}});
+      options_.report_failure({{"reason", "skipped"}, {"sequence", last_sequence_ + 1}});
     last_sequence_ = sequence;
   }
   std::vector<std::string> recipients = list_recipients(packet, core_.get_roster());
   const bool is_user_packet = packet.has_user();
-  if (!is_user_packet && recipients.size() == 1 && recipients[0] == kGatewayIdentity)
+  if (!is_user_packet && recipients.size() == 1 &&
+      recipients[0].starts_with(kGatewayIdentityPrefix)) {
+    if (is_reliable) options_.handle_reply(recipients[0]);
     return std::nullopt;
+  }
   return Submission{is_user_packet ? packet.user().payload() : message.payload,
                     {is_user_packet ? packet.user().topic() : std::string(kPacketTopic),
                      std::move(recipients), is_reliable},

@@ -11,22 +11,25 @@ inline constexpr const char* kReliableLabel = "_reliable";
 inline constexpr const char* kLossyLabel = "_lossy";
 // Its payload is a DataPacket other than a UserPacket, such as a stream's chunk or an RPC.
 inline constexpr std::string_view kPacketTopic = "lk.packet";
-// The sender of the gateway's own requests. The replies reach no member.
-inline constexpr const char* kGatewayIdentity = "listcast.gateway";
+// Starts the identity that sends a gateway's own requests. The replies reach no member.
+inline constexpr std::string_view kGatewayIdentityPrefix = "listcast.gateway.";
 
 // Passes a LiveKit client's data packets to its client core. A reliable one stays unacknowledged
 // until its recipients have it, so that the client retransmits it to its next gateway.
 class LiveKitDataInput {
  public:
-  using FailureHandler = std::function<void(const nlohmann::json& fields)>;
+  struct Options {
+    // See ReconnectionState and DataState.
+    uint32_t connection_index = 0;
+    uint32_t completed_sequence = 0;
+    std::function<void(const nlohmann::json& fields)> report_failure;
+    // For a reply to a gateway's request, before any later packet is passed on.
+    std::function<void(const std::string& gateway_identity)> handle_reply;
+  };
 
-  // Both references outlive the last call. See ReconnectionState for `connection_index`.
-  LiveKitDataInput(client::ClientCore& core, sctp::DataChannels& channels,
-                   uint32_t connection_index, FailureHandler report_failure)
-      : core_(core),
-        channels_(channels),
-        connection_index_(connection_index),
-        report_failure_(std::move(report_failure)) {}
+  // Both references outlive the last call.
+  LiveKitDataInput(client::ClientCore& core, sctp::DataChannels& channels, Options options)
+      : core_(core), channels_(channels), options_(std::move(options)) {}
 
   // Also updates which messages the association holds.
   void read_packets(TimePoint now);
@@ -42,6 +45,10 @@ class LiveKitDataInput {
   bool has_released_messages() const { return pending_messages_.size() > held_count_; }
   bool has_reliable_packets() const { return has_reliable_packets_; }
   bool has_numbered_packets() const { return last_sequence_ != 0; }
+  // See DataState.
+  uint32_t get_completed_sequence() const;
+  // Whether a reliable message has awaited its result since the previous call.
+  bool take_activity() { return std::exchange(has_activity_, !pending_messages_.empty()); }
 
  private:
   struct Submission {
@@ -69,11 +76,11 @@ class LiveKitDataInput {
 
   client::ClientCore& core_;
   sctp::DataChannels& channels_;
-  const uint32_t connection_index_;
-  const FailureHandler report_failure_;
+  const Options options_;
   bool is_migrating_ = false;
   bool is_stopped_ = false;
   bool has_reliable_packets_ = false;
+  bool has_activity_ = false;
   uint32_t last_sequence_ = 0;
   // The core's queue is full. Nothing more is read meanwhile, which stops the client.
   std::optional<Submission> blocked_submission_;

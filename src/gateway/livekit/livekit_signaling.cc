@@ -5,6 +5,7 @@
 
 #include "gateway/livekit/subscriber_offer.h"
 #include "gateway/media_connection.h"
+#include "gateway/resumption_record.h"
 #include "livekit/descriptions.h"
 #include "livekit/identifiers.h"
 
@@ -90,7 +91,8 @@ LiveKitSignaling::LiveKitSignaling(std::shared_ptr<http::WebSocket> websocket,
     lk::ReconnectResponse response;
     *response.mutable_server_info() = describe_server("");
     // The client repeats all later packets that it still has. Receivers drop repetitions.
-    response.set_last_message_seq(needs_nonzero_sequence(join_request_.client_info()) ? 1 : 0);
+    response.set_last_message_seq(std::max<uint32_t>(
+        token_.state.data().completed_sequence(), needs_nonzero_sequence(join_request_.client_info())));
     if (turn) *response.add_ice_servers() = describe_turn_server(*turn);
     send_response(&lk::SignalResponse::mutable_reconnect, std::move(response));
     send_token(token_);
@@ -139,6 +141,8 @@ void LiveKitSignaling::handle_tick(TimePoint now) {
   if (now >= migration_time_ || has_failed_path()) request_resumption();
   if (now >= start_time_ + kTrackConfirmationTimeout && view_.stop_awaiting_tracks())
     report_changes();
+  // No sender can resume with what it has sent before this session.
+  if (now >= start_time_ + kRecordLifetime) get_owner().find_core()->refuse_repeated_data(false);
   if (now >= answer_confirmation_time_) {
     answer_confirmation_time_ = kNever;
     add_request(AnswerAppliedRequest{});
@@ -205,8 +209,11 @@ void LiveKitSignaling::handle_content(const JoinedEvent& event) {
   // An SDK that does not number its packets cannot recognize a repeated one either.
   const bool drops_repetitions =
       !has_two_connections_ || token_.state.data().has_numbered_packets();
-  if (!join_request_.reconnect() || !drops_repetitions)
+  const bool has_rebuilt = !join_request_.reconnect() && token_.state.data().may_lose_messages();
+  if (has_rebuilt || (join_request_.reconnect() && !drops_repetitions))
     get_owner().find_core()->refuse_repeated_data();
+  // RPCs are older than the form with one connection.
+  if (!has_two_connections_) token_.state.mutable_data()->set_answers_requests(true);
   const auto send_packet = [this](ConnectionRole role, ByteView packet) {
     get_owner().get_media_connection(role).send_data(packet);
   };
@@ -218,6 +225,8 @@ void LiveKitSignaling::handle_content(const JoinedEvent& event) {
                     .has_uplink_connection = has_two_connections_,
                     .needs_first_packet =
                         has_two_connections_ || needs_nonzero_sequence(join_request_.client_info()),
+                    .session_id = static_cast<uint64_t>(
+                        get_owner().get_wall_time().time_since_epoch() / 1us),
                     .send_packet = send_packet,
                     .save_state = [this] { refresh_token(); }});
   if (!join_request_.reconnect()) return;

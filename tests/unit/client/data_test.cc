@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "client/control/data_stream.h"
-#include "tests/support/known_issue.h"
 #include "tests/unit/client/call_fixture.h"
 
 namespace listcast::client {
@@ -167,7 +166,7 @@ TEST_P(DataTest, MessageThatASuccessorRepeatsArrivesOnce) {
   }
 }
 
-TEST_P(DataTest, KnownIssueSuccessorRepeatsAMessageToAReceiverThatRefusesRepetitions) {
+TEST_P(DataTest, SuccessorRepeatsNoMessageToAReceiverThatRefusesRepetitions) {
   start_members(2);
   participants_[0].core.send_data(now(), make_payload(1), {}, 1);
   run_for(500ms);
@@ -180,7 +179,13 @@ TEST_P(DataTest, KnownIssueSuccessorRepeatsAMessageToAReceiverThatRefusesRepetit
   run_for(2s);
   participants_[2].core.send_data(now(), make_payload(1), {}, 1);
   run_for(1s);
-  testing::expect_known_issue([&] { EXPECT_THAT(participants_[3].data_messages, IsEmpty()); });
+  EXPECT_THAT(participants_[3].data_messages, IsEmpty());
+  participants_[2].core.end_data_repetitions();
+  participants_[2].core.send_data(now(), make_payload(2), {}, 2);
+  run_for(1s);
+  EXPECT_THAT(participants_[3].data_messages, SizeIs(1));
+  EXPECT_THAT(participants_[2].data_results.at(0).unconfirmed_recipients, ElementsAre("member 1"));
+  EXPECT_THAT(participants_[2].data_results.at(1).unconfirmed_recipients, IsEmpty());
 }
 
 TEST_P(DataTest, SilentRecipientIsReportedAndDelaysNoOther) {

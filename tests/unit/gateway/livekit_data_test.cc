@@ -27,7 +27,7 @@ class LiveKitDataTest : public client::CallFixture {
       to_client_.emplace_back(packet.begin(), packet.end());
     };
     options.save_state = [this] { saved_state_ = bridge_.value().describe_state(); };
-    bridge_.emplace(participants_[0].core, std::move(options));
+    bridge_.emplace(participants_[sender_index_].core, std::move(options));
     bridge_->start_association(now(), ConnectionRole::kMain);
     run_steps(100ms);
   }
@@ -35,7 +35,7 @@ class LiveKitDataTest : public client::CallFixture {
   void run_steps(Duration duration) {
     LiveKitDataBridge& bridge = bridge_.value();
     for (const TimePoint end = now() + duration; now() < end; run_for(1ms)) {
-      for (const DataResult& result : std::exchange(participants_[0].data_results, {}))
+      for (const DataResult& result : std::exchange(participants_[sender_index_].data_results, {}))
         bridge.handle_result(now(), result);
       for (const Bytes& packet : std::exchange(to_gateway_, {}))
         bridge.handle_packet(now(), ConnectionRole::kMain, packet);
@@ -56,6 +56,26 @@ class LiveKitDataTest : public client::CallFixture {
     ASSERT_TRUE(client_.send_message(now(), {kReliableLabel, packet.SerializeAsString()}, true));
   }
 
+  void send_reply(uint32_t sequence, const std::string& gateway_identity) {
+    lk::DataPacket packet;
+    packet.set_sequence(sequence);
+    packet.add_destination_identities(gateway_identity);
+    ASSERT_TRUE(client_.send_message(now(), {kReliableLabel, packet.SerializeAsString()}, true));
+  }
+
+  // Moves the client, and the second member, which then refuses repetitions.
+  void move_members() {
+    for (const size_t index : {0, 1}) {
+      participants_[index].port.is_stopped = true;
+      add_participant(index).core.resume(now(), participants_[index].core.export_state(), 1);
+    }
+    participants_[4].core.refuse_repeated_data();
+    sender_index_ = 3;
+    run_for(2s);
+    received_packets_.clear();
+    start_bridge({.state = saved_state_, .is_resumed = true, .session_id = 1});
+  }
+
   uint64_t get_acknowledged_count() const {
     return client_.get_association().get_acknowledged_count();
   }
@@ -69,6 +89,7 @@ class LiveKitDataTest : public client::CallFixture {
     return failures;
   }
 
+  size_t sender_index_ = 0;
   std::vector<Bytes> to_client_;
   std::vector<Bytes> to_gateway_;
   sctp::DataChannels client_{
@@ -128,6 +149,52 @@ TEST_P(LiveKitDataTest, DropsARepeatedPacketAndReportsASkippedOne) {
   run_steps(200ms);
   EXPECT_THAT(participants_[1].data_messages, SizeIs(2));
   EXPECT_THAT(take_failures(), ElementsAre(R"({"reason":"skipped","sequence":2})"));
+}
+
+// livekit-client replays its last packet, and Swift's SDK megabytes, however old they are.
+TEST_P(LiveKitDataTest, NextGatewayDropsAReplayOfCompletedPackets) {
+  start_bridge();
+  for (const uint32_t sequence : {1, 2}) send_packet(sequence);
+  run_steps(2500ms);
+  move_members();
+  for (const uint32_t sequence : {1, 2, 3}) send_packet(sequence);
+  run_steps(200ms);
+  EXPECT_THAT(participants_[4].data_messages, SizeIs(1));
+  EXPECT_THAT(take_failures(), IsEmpty());
+}
+
+TEST_P(LiveKitDataTest, MessagesMayBeRepetitionsUntilTheReplyToTheNextGateway) {
+  start_bridge({.needs_first_packet = true});
+  const std::string first_identity = received_packets_.at(0).participant_identity();
+  send_reply(1, first_identity);
+  run_steps(100ms);
+  saved_state_ = bridge_.value().describe_state();
+  move_members();
+  const std::string second_identity = received_packets_.at(0).participant_identity();
+  send_reply(2, first_identity);
+  send_packet(3);
+  send_reply(4, second_identity);
+  send_packet(5);
+  run_steps(300ms);
+  EXPECT_THAT(participants_[2].data_messages, SizeIs(2));
+  ASSERT_THAT(participants_[4].data_messages, SizeIs(1));
+  EXPECT_EQ(participants_[4].data_messages[0].message_id, 5);
+  EXPECT_THAT(take_failures(), ElementsAre(HasSubstr(R"("sequence":3)")));
+}
+
+TEST_P(LiveKitDataTest, ActiveSenderWithoutRpcsMayRepeatMessagesUntilATimeout) {
+  start_bridge();
+  send_packet(0);
+  run_steps(200ms);
+  move_members();
+  send_packet(0);
+  run_steps(17s);
+  EXPECT_THAT(participants_[4].data_messages, IsEmpty());
+  EXPECT_THAT(take_failures(), ElementsAre(HasSubstr("unconfirmed")));
+  EXPECT_FALSE(saved_state_.may_repeat_messages());
+  send_packet(0);
+  run_steps(200ms);
+  EXPECT_THAT(participants_[4].data_messages, SizeIs(1));
 }
 
 TEST_P(LiveKitDataTest, RepeatsNothingThatTheSyncStateNames) {
