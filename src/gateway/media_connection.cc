@@ -2,14 +2,20 @@
 
 #include <fmt/format.h>
 
+#include "gateway/resumption_record.h"
+
 namespace listcast::gateway {
 namespace {
 
 // A page awaits each answer before its next offer.
 constexpr size_t kMaxPendingNegotiationCount = 8;
-// More than a gateway uses of each during the lifetime of a handover. A repeated SSRC would repeat
-// the nonces of SRTP.
-constexpr uint32_t kSsrcStep = 1 << 18;
+// A repeated SSRC would repeat the nonces of SRTP, and a handover can be used several times. The
+// first SSRC of a continued connection therefore counts these intervals since the handshake. No
+// browser can make a gateway use SSRCs as fast.
+constexpr Duration kSsrcInterval = 100us;
+// More than the offers that precede a handover use.
+constexpr int64_t kMinSsrcStep = 256;
+// More than a gateway uses during the lifetime of a handover.
 constexpr uint64_t kRecordSequenceStep = 1 << 20;
 // libwebrtc's feedback is wrong after a transport-wide number that is lower than an earlier one,
 // or half of their range higher.
@@ -111,8 +117,9 @@ void MediaConnection::send_data(ByteView data) {
 std::optional<TransportHandover> MediaConnection::export_transport() {
   if (!data_ || data_->keys.srtp.profile != webrtc::SrtpProfile::kAesGcm) return std::nullopt;
   if (!awaits_route_) data_->transport_sequence = connection_.get_downlink().get_next_sequence();
+  data_->keys.highest_ssrc = connection_.get_highest_ssrc();
   return TransportHandover{seal_transport_keys(resources_, data_->keys),
-                           connection_.get_highest_ssrc(), data_->records.get_next_sequence(),
+                           data_->records.get_next_sequence(),
                            data_->transport_sequence, connection_.list_rollover_counts()};
 }
 
@@ -125,17 +132,19 @@ bool MediaConnection::is_handover_outdated() {
 
 bool MediaConnection::continue_transport(const TransportHandover& handover) {
   const std::optional<TransportKeys> keys = open_transport_keys(resources_, handover.sealed_keys);
-  if (!keys || handover.highest_ssrc > UINT32_MAX - 3 * kSsrcStep ||
-      handover.record_sequence > kMaxRecordSequence) {
-    return false;
-  }
-  // The random part separates two uses of one handover.
-  const uint32_t first_ssrc = handover.highest_ssrc + kSsrcStep + resources_.random() % kSsrcStep;
+  if (!keys || handover.record_sequence > kMaxRecordSequence) return false;
+  // The offset allows for the clock of the first gateway, and for its SSRCs.
+  const int64_t first_ssrc =
+      (resources_.host.get_wall_time() - keys->handshake_time + kRecordLifetime) / kSsrcInterval;
+  if (first_ssrc < keys->highest_ssrc + kMinSsrcStep || first_ssrc > INT32_MAX) return false;
+  // A later use of the same handover also gets higher record numbers.
+  const uint64_t record_sequence =
+      handover.record_sequence + kRecordSequenceStep + (first_ssrc - keys->highest_ssrc);
   connection_.continue_session(keys->srtp, keys->local_fingerprint, first_ssrc,
                                handover.rollover_counts);
   data_.reset(new DataTransport{
       *keys,
-      {keys->records, resources_.random(), handover.record_sequence + kRecordSequenceStep},
+      {keys->records, resources_.random(), record_sequence},
       handover.transport_sequence});
   connection_.get_downlink().set_next_sequence(handover.transport_sequence +
                                                kTransportSequenceStep);
@@ -182,7 +191,7 @@ void MediaConnection::handle_dtls_result(TimePoint now, const DtlsServer::Result
     connection_.set_keys(*result.keys);
     if ((accepts_data_channels_ || needs_close_notice_) && result.record_keys) {
       data_.reset(new DataTransport{
-          {*result.keys, *result.record_keys, resources_.dtls->get_fingerprint()},
+          {*result.keys, *result.record_keys, resources_.host.get_wall_time(), 0, resources_.dtls->get_fingerprint()},
           {*result.record_keys, resources_.random(), webrtc::DtlsRecordLayer::kFirstSequence}});
     }
     handler_.handle_connected(now, {role_});

@@ -11,10 +11,13 @@ constexpr const char* kKeySuffix = " transport";
 }  // namespace
 
 std::string seal_transport_keys(CoreResources& resources, const TransportKeys& keys) {
-  Bytes bytes(sizeof(keys.srtp) + sizeof(keys.records));
+  Bytes bytes(sizeof(keys.srtp) + sizeof(keys.records) + sizeof(keys.handshake_time) +
+              sizeof(keys.highest_ssrc));
   ByteWriter writer(bytes);
   writer.write(keys.srtp);
   writer.write(keys.records);
+  writer.write(keys.handshake_time);
+  writer.write(keys.highest_ssrc);
   const ResumptionRecord record{resources.host.get_wall_time() + kRecordLifetime,
                                 {},
                                 std::string(as_text(bytes)) + keys.local_fingerprint};
@@ -29,6 +32,7 @@ std::optional<TransportKeys> open_transport_keys(const CoreResources& resources,
   if (!record) return std::nullopt;
   ByteReader reader(as_bytes(record->state));
   return TransportKeys{reader.read<webrtc::SrtpKeys>(), reader.read<webrtc::RecordKeys>(),
+                       reader.read<WallTime>(), reader.read<uint32_t>(),
                        std::string(as_text(reader.read_remainder()))};
 }
 

@@ -10,15 +10,17 @@ namespace listcast::gateway {
 struct TransportKeys {
   webrtc::SrtpKeys srtp;
   webrtc::RecordKeys records;
+  WallTime handshake_time;
+  // Of the outbound streams so far.
+  uint32_t highest_ssrc = 0;
   // Of the certificate that the browser has verified.
   std::string local_fingerprint;
 };
 
 // It stays valid as long as a resumption record, or until MediaConnection::is_handover_outdated.
 struct TransportHandover {
-  // Only gateways can read them.
+  // TransportKeys, which only gateways can read or alter.
   std::string sealed_keys;
-  uint32_t highest_ssrc = 0;
   uint64_t record_sequence = 0;
   // See webrtc::Downlink::get_next_sequence.
   uint16_t transport_sequence = 0;

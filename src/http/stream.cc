@@ -121,6 +121,11 @@ void Stream::close() {
   layers_->tcp.close();
 }
 
+void Stream::end_output() {
+  ErrorCode error;
+  layers_->tcp.socket().shutdown(Socket::shutdown_send, error);
+}
+
 void Stream::start_connect(const asio::ip::tcp::endpoint& endpoint, Completion completion) {
   auto& tcp = layers_->tcp;
   tcp.async_connect(endpoint, [&tcp, completion = std::move(completion)](ErrorCode error) mutable {

@@ -56,6 +56,8 @@ class Stream {
   void clear_timeout();
   // Pending and later operations fail.
   void close();
+  // Sends TCP's FIN, also with TLS. Reads continue.
+  void end_output();
 
   void start_connect(const asio::ip::tcp::endpoint& endpoint, Completion completion);
 

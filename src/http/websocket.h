@@ -30,6 +30,8 @@ class WebSocket {
   virtual std::chrono::microseconds get_initial_round_trip_time() const { return {}; }
   // Closes the connection after the queued messages.
   virtual void close() = 0;
+  // Makes `close` end the TCP connection without a close frame, for a peer that would ignore one.
+  virtual void omit_close_frame() {}
   // Sets the UTF-8 text of the close frame, of which the first 123 bytes are sent.
   virtual void set_close_reason(const std::string& /*reason*/) {}
   // The text of the peer's close frame. Absent unless the connection has ended with one.

@@ -61,6 +61,9 @@ class SendQueue final : public WebSocket {
 
   void close() override { leave_open_state(State::kClosing); }
 
+  void omit_close_frame() override { has_close_frame_ = false; }
+  bool has_close_frame() const { return has_close_frame_; }
+
   void set_close_reason(const std::string& reason) override {
     // A peer fails the connection on a truncated character.
     size_t size = std::min(reason.size(), websocket::reason_string::static_capacity);
@@ -120,6 +123,7 @@ class SendQueue final : public WebSocket {
   std::function<void()> wake_session_;
   const std::shared_ptr<std::atomic<bool>> is_authorized_;
   std::atomic<std::chrono::microseconds> initial_round_trip_time_{};
+  std::atomic<bool> has_close_frame_ = true;
   std::deque<Message> messages_;
   std::string close_reason_;
   std::optional<std::string> peer_close_reason_;
@@ -239,6 +243,9 @@ class Session : public std::enable_shared_from_this<Session> {
       websocket_.binary(output_.is_binary);
       websocket_.async_write(asio::buffer(output_.data),
                              std::bind_front(&Session::handle_write, shared_from_this()));
+    } else if (state != SendQueue::State::kOpen && !queue_->has_close_frame()) {
+      stream_->set_timeout(kMaxWebSocketHandshakeTimeout);
+      stream_->end_output();
     } else if (state != SendQueue::State::kOpen && websocket_.is_open()) {
       websocket_.async_close({get_close_code(state), queue_->get_close_reason()},
                              [self = shared_from_this()](ErrorCode) {});

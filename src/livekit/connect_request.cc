@@ -120,6 +120,9 @@ proto::JoinRequest parse_join_query(const std::map<std::string, std::string>& qu
   client.set_client_protocol(read_number("client_protocol"));
   static const std::map<std::string, proto::ClientInfo::SDK> kSdks = {
       {"js", proto::ClientInfo::JS},
+      {"swift", proto::ClientInfo::SWIFT},
+      {"android", proto::ClientInfo::ANDROID},
+      {"node", proto::ClientInfo::NODE},
       {"flutter", proto::ClientInfo::FLUTTER},
       {"reactnative", proto::ClientInfo::REACT_NATIVE},
       {"unityweb", proto::ClientInfo::UNITY_WEB}};

@@ -144,6 +144,27 @@ def test_mute_and_new_publication_reach_everyone(call):
     assert call.pat.read_statistic("ann", "camera", "mimeType") == "video/H264"
 
 
+def test_track_that_is_published_again_reaches_the_others(call):
+    """Its earlier sender keeps the track's id, so the offer names it differently."""
+    count = len(call.ann.list_events("trackPublished"))
+    call.ned.run_script(
+        """const { sid, track, source } = room.localParticipant.trackPublications.values().next().value;
+        await room.localParticipant.unpublishTrack(sid, false);
+        await room.localParticipant.publishTrack(track, new livekit.TrackPublishOptions({ source }));"""
+    )
+    wait_until(lambda: len(call.ann.list_events("trackPublished")) > count)
+    call.ann.wait_for_media("ned")
+
+
+def test_rtc_node_is_seen_again_after_the_backends_mute(call):
+    call.cluster.run_command("call", "mute", call.name, "ned", "--sources", "camera")
+    call.ned.wait_for_script(
+        "return [...room.localParticipant.trackPublications.values()].some(({ muted }) => muted)"
+    )
+    call.cluster.run_command("call", "unmute", call.name, "ned", "--sources", "camera")
+    call.ann.wait_for_media("ned")
+
+
 def test_track_settings_select_a_layer_and_subscriptions_end_and_return(call):
     camera = "room.remoteParticipants.get('rex').getTrackPublication('camera')"
     read_height = f"return (await {camera}.track.getReceiverStats())?.frameHeight === values[0]"

@@ -142,7 +142,9 @@ def test_clients_continue_at_another_gateway_and_lose_no_message(call):
 @pytest.mark.parametrize("call", [(2, "rtc-node-0")], indirect=True, ids=["rtc_node_0"])
 def test_older_native_sdk_continues_at_another_gateway(call):
     """Its libwebrtc is as old as that of many phone apps, and it does not number its packets."""
-    check_gateway_fault(call, GATEWAYS[0], signal.SIGKILL, gap_limit=2, senders=["ned"])
+    first, second = GATEWAYS
+    check_gateway_fault(call, first, signal.SIGSTOP, gap_limit=4, senders=["ned"])
+    check_gateway_fault(call, second, signal.SIGKILL, gap_limit=2, senders=["ned"])
 
 
 def test_member_that_joins_later_gets_no_replay_of_an_old_message(call):

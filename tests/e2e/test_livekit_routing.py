@@ -16,6 +16,8 @@ from tls_gateways import get_certificate_file, read_gateway_metric, start_with_t
 
 GATEWAYS = [f"site-0-gateway-{index}" for index in range(3)]
 JOIN_RESPONSE_TAG = 0x0A
+REFRESH_TOKEN_TAG = b"\x82\x01"
+LEAVE_REQUEST = b"\x42\x00"
 
 
 @pytest.fixture
@@ -30,10 +32,10 @@ def get_base_url(site, gateway):
     return node.get("url", f"http://{node['http_address']}")
 
 
-def join_call(site, gateway, token):
-    """Connects as Swift's SDK does, and returns the WebSocket."""
+def join_call(site, gateway, token, sdk="swift"):
+    """Connects as the SDKs of phones do, and returns the WebSocket."""
     connection = websocket.create_connection(
-        get_base_url(site, gateway).replace("http", "ws") + "/rtc?protocol=15&sdk=swift",
+        get_base_url(site, gateway).replace("http", "ws") + f"/rtc?protocol=15&sdk={sdk}",
         header={"Authorization": f"Bearer {token}"},
         timeout=10,
         http_no_proxy=["*"],
@@ -93,6 +95,37 @@ def test_call_stays_together_when_its_gateway_pauses_and_when_another_drains(sit
     check_fault(forwarding, signal.SIGTERM, gap_limit=2)
     assert site.cluster.wait_for_exit(forwarding) == 0
     assert count_members(site, [second]) == [2]
+
+
+def read_until_end(connection):
+    """Returns the opcode and the payload of each frame up to the end of the TCP connection."""
+    frames = []
+    with contextlib.suppress(websocket.WebSocketConnectionClosedException):
+        while True:
+            frame = connection.recv_frame()
+            frames.append((frame.opcode, frame.data))
+            if frame.opcode == websocket.ABNF.OPCODE_CLOSE:
+                break
+    return frames
+
+
+def test_androids_sdk_rejoins_with_a_stale_token_and_learns_of_a_refusal(site):
+    """It ignores close frames, and tokens that arrive while it reconnects."""
+    site.cluster.start_all()
+    for index in range(11):
+        join_call(site, GATEWAYS[0], site.create_livekit_token(str(index)))
+    for gateway in GATEWAYS:
+        first = join_call(site, gateway, site.create_livekit_token("ann"), "android")
+        while not (message := first.recv()).startswith(REFRESH_TOKEN_TAG):
+            pass
+        token = message[message.index(b"eyJ") :].decode()
+        first.send_binary(LEAVE_REQUEST)
+        frames = read_until_end(first) + read_until_end(join_call(site, gateway, token, "android"))
+        assert {opcode for opcode, _ in frames} <= {websocket.ABNF.OPCODE_BINARY}
+        join_call(site, gateway, token, "android")
+        with pytest.raises(websocket.WebSocketBadStatusException) as refusal:
+            join_call(site, gateway, site.create_livekit_token("bob"), "android")
+        assert refusal.value.status_code == 403
 
 
 def test_bad_token_gets_status_401_from_every_gateway(site):

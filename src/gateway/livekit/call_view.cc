@@ -3,6 +3,8 @@
 #include <google/protobuf/io/coded_stream.h>
 #include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 
+#include <boost/crc.hpp>
+
 #include "auth/profile.h"
 #include "livekit/descriptions.h"
 #include "livekit/identifiers.h"
@@ -26,6 +28,15 @@ std::string serialize_canonically(const lk::ParticipantInfo& info) {
     info.SerializeToCodedStream(&output);
   }
   return bytes;
+}
+
+uint32_t hash_tracks(const lk::ParticipantInfo& info) {
+  boost::crc_32_type checksum;
+  for (const lk::TrackInfo& track : info.tracks()) {
+    checksum.process_bytes(track.sid().data(), track.sid().size());
+    checksum.process_byte(track.muted());
+  }
+  return checksum.checksum();
 }
 
 lk::TrackInfo describe_track(const SourceDescription& source) {
@@ -67,14 +78,21 @@ lk::ParticipantUpdate LiveKitCallView::take_changes(const membership::Roster& ro
   }
   tracks_.clear();
   std::set<uint32_t> withheld_ids;
+  std::map<uint32_t, uint32_t> hashes;
   for (const ParticipantDescription& participant : participants_) {
     const membership::Member* member = roster.find_member(MemberId{participant.member_id});
     if (member == nullptr) continue;
-    add_tracks(participant,
-               current[participant.member_id] = livekit::describe_participant(*member));
-    if (awaits_tracks_ && participant.has_outdated_tracks)
-      withheld_ids.insert(participant.member_id);
+    const uint32_t id = participant.member_id;
+    add_tracks(participant, current[id] = livekit::describe_participant(*member));
+    hashes[id] = hash_tracks(current[id]);
+    // The Rust SDK takes a member that is missing after a resumption for one that has left.
+    const auto known = track_hashes_.find(id);
+    if (awaits_tracks_ && participant.has_outdated_tracks && known != track_hashes_.end() &&
+        std::exchange(hashes[id], known->second) != known->second) {
+      withheld_ids.insert(id);
+    }
   }
+  has_track_change_ |= std::exchange(track_hashes_, hashes) != hashes;
   // A client knows a participant by its identity, so a departure precedes its successor.
   lk::ParticipantUpdate update;
   for (const auto& [id, reported] : reported_participants_) {

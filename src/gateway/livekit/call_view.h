@@ -11,9 +11,13 @@ class LiveKitCallView {
  public:
   void set_participants(const ParticipantsEvent& event);
   // The client knows the call from an earlier gateway, and keeps tracks that lack their details.
-  void mark_resumed() { is_resumed_ = awaits_tracks_ = true; }
-  // Until this call, a member is not reported while its tracks are only those of the record, which
-  // can be older than what the client knows. Returns whether that was so.
+  // `track_hashes` is that gateway's result of get_track_hashes.
+  void mark_resumed(std::map<uint32_t, uint32_t> track_hashes) {
+    is_resumed_ = awaits_tracks_ = true;
+    track_hashes_ = std::move(track_hashes);
+  }
+  // Until this call, a member is not reported while its tracks are only those of the record, and
+  // differ from what the client knows. Returns whether that was so.
   bool stop_awaiting_tracks() { return std::exchange(awaits_tracks_, false); }
 
   // Returns the participants that have changed or left, which can include the client's own.
@@ -21,6 +25,10 @@ class LiveKitCallView {
                                      const lk::ParticipantInfo& own_details);
   // Those of the participants that take_changes has returned, by sid.
   const std::map<std::string, LiveKitSubscriptions::Track>& get_tracks() const { return tracks_; }
+  // Of the tracks that the client has been told of, by member id.
+  const std::map<uint32_t, uint32_t>& get_track_hashes() const { return track_hashes_; }
+  // Returns whether those have changed since the previous call.
+  bool take_track_change() { return std::exchange(has_track_change_, false); }
   const std::vector<ParticipantDescription>& list_participants() const { return participants_; }
   lk::SpeakersChanged take_speaker_changes(const SpeakersEvent& event);
 
@@ -33,6 +41,8 @@ class LiveKitCallView {
   // By member id. A member that the client may know from an earlier gateway has only its names.
   std::map<uint32_t, lk::ParticipantInfo> reported_participants_;
   std::map<std::string, LiveKitSubscriptions::Track> tracks_;
+  std::map<uint32_t, uint32_t> track_hashes_;
+  bool has_track_change_ = false;
   std::vector<uint32_t> speaker_ids_;
 };
 

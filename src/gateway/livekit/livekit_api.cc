@@ -52,14 +52,18 @@ ConnectRequest read_connect_request(const GatewayConfig& config, const http::Htt
                                              protocol, kMinProtocolVersion));
     }
     // After a long outage, the backend's token may still admit the client.
-    if (!result.token.record.empty() &&
-        !open_record(config.keys.gateway, io::read_wall_clock(), result.token.record)) {
+    const WallTime now = io::read_wall_clock();
+    if (const auto record = open_record(config.keys.gateway, now, result.token.record)) {
+      // Android's SDK repeats one token for all attempts, and each needs a higher epoch.
+      const int64_t age_s = (now + kRecordLifetime - record->expiry) / 1s;
+      result.token.state.set_use_count(std::max<int64_t>(result.token.state.use_count(), age_s));
+    } else if (!result.token.record.empty()) {
       result.token = livekit::remove_record(result.token);
     }
     const auth::TokenResult token = auth::parse_token(result.token.jwt);
     if (!token.claims) throw http::HttpError(401, token.error);
     if (result.token.record.empty() &&
-        token.claims->expiry + kClockTolerance < io::read_wall_clock())
+        token.claims->expiry + kClockTolerance < now)
       throw http::HttpError(401, "the token has expired");
     result.call_name = token.claims->call;
   } catch (const std::invalid_argument& error) {
@@ -68,8 +72,14 @@ ConnectRequest read_connect_request(const GatewayConfig& config, const http::Htt
   return result;
 }
 
-Key hash_token(const std::string& jwt) {
-  return crypto::derive_key({}, "listcast refused token", as_bytes(jwt));
+Key hash_credential(const std::string& text) {
+  return crypto::derive_key({}, "listcast refused token", as_bytes(text));
+}
+
+// These wait for a timeout if their WebSocket closes before the JoinResponse, or show no reason.
+bool is_phone_sdk(const lk::ClientInfo& client) {
+  return client.sdk() == lk::ClientInfo::SWIFT || client.sdk() == lk::ClientInfo::ANDROID ||
+         client.sdk() == lk::ClientInfo::FLUTTER;
 }
 
 http::HttpResponse make_text_response(int status, std::string text) {
@@ -119,9 +129,18 @@ void LiveKitApi::handle_upgrade(const http::HttpRequest& request,
                                 const http::UpgradeResponder& respond) {
   const std::shared_ptr<const GatewayConfig> config = get_config_();
   const auto connect = std::make_shared<ConnectRequest>(read_connect_request(*config, request));
+  const bool is_forwarded = request.query.contains(kForwardedParameter);
+  const lk::ClientInfo& client = connect->join.client_info();
+  RefusalContext context{hash_credential(connect->token.jwt), {}, is_phone_sdk(client)};
+  if (!connect->token.record.empty()) context.record_hash = hash_credential(connect->token.record);
+  // Android's SDK ignores the token without the record that it has been sent since.
+  if (context.record_hash && find_refusal(*context.record_hash))
+    connect->token = livekit::remove_record(connect->token);
   const auto websocket = std::make_shared<PendingWebSocket>(
-      respond, std::bind_front(&LiveKitApi::map_refusal, this, hash_token(connect->token.jwt)),
+      respond, std::bind_front(&LiveKitApi::map_refusal, this, context),
       LiveKitSignaling::kMaxMessageBytes);
+  // It would notice a close frame only at its ping timeout.
+  if (client.sdk() == lk::ClientInfo::ANDROID && !is_forwarded) websocket->omit_close_frame();
   const auto create_signaling = [connect, websocket, turn = renew_turn_access(*config, *connect)] {
     return std::make_unique<LiveKitSignaling>(websocket, std::move(connect->token),
                                               std::move(connect->join),
@@ -131,7 +150,6 @@ void LiveKitApi::handle_upgrade(const http::HttpRequest& request,
     websocket->set_receiver(
         [&] { return dispatcher_.accept_websocket(connect->call_name, create_signaling); });
   };
-  const bool is_forwarded = request.query.contains(kForwardedParameter);
   // The other gateway's timeout is shorter than a join can take.
   if (is_forwarded) websocket->request_upgrade();
   // A call that is here already may have found its own gateway full or failed.
@@ -140,14 +158,30 @@ void LiveKitApi::handle_upgrade(const http::HttpRequest& request,
                             LiveKitSignaling::kMaxMessageBytes, serve_locally});
 }
 
-std::optional<http::HttpResponse> LiveKitApi::map_refusal(const Key& token_hash,
+std::optional<http::HttpResponse> LiveKitApi::map_refusal(const RefusalContext& context,
                                                           const std::string& reason) {
-  if (!reason.starts_with("invalid_token") && !reason.starts_with("token_expired"))
-    return std::nullopt;
+  const std::string code = reason.substr(0, reason.find(':'));
+  const int status = choose_refusal_status(code);
+  if (context.record_hash && code == "removed")
+    add_refusal({*context.record_hash, io::read_clock() + kRecordLifetime, status, reason});
+  if (status != 401 && (!context.needs_status || reason.empty())) return std::nullopt;
+  add_refusal({context.token_hash, io::read_clock() + kRefusalLifetime, status, reason});
+  return make_text_response(status, reason);
+}
+
+void LiveKitApi::add_refusal(Refusal refusal) {
   const std::lock_guard lock(mutex_);
   if (refusals_.size() == kMaxRefusalCount) refusals_.pop_front();
-  refusals_.push_back({token_hash, io::read_clock() + kRefusalLifetime, reason});
-  return make_text_response(401, reason);
+  refusals_.push_back(std::move(refusal));
+}
+
+std::optional<LiveKitApi::Refusal> LiveKitApi::find_refusal(const Key& hash) {
+  const TimePoint now = io::read_clock();
+  const std::lock_guard lock(mutex_);
+  for (const Refusal& refusal : refusals_) {
+    if (refusal.hash == hash && now < refusal.expiry) return refusal;
+  }
+  return std::nullopt;
 }
 
 // A page cannot read why its WebSocket was refused, so it repeats the request here.
@@ -163,15 +197,9 @@ http::HttpResponse LiveKitApi::validate_request(const http::HttpRequest& request
 }
 
 void LiveKitApi::check_token(const GatewayConfig& config, const std::string& jwt) {
-  {
-    // Only a join finds that a kick has revoked a token.
-    const Key token_hash = hash_token(jwt);
-    const std::lock_guard lock(mutex_);
-    for (const Refusal& refusal : refusals_) {
-      if (refusal.token_hash == token_hash && io::read_clock() < refusal.expiry)
-        throw http::HttpError(401, refusal.reason);
-    }
-  }
+  // Only a join finds that a kick has revoked a token, or that the call is full.
+  if (const std::optional<Refusal> refusal = find_refusal(hash_credential(jwt)))
+    throw http::HttpError(refusal->status, refusal->reason);
   const http::HttpResponse response = backend::forward_twirp_request(
       config.topology->get_config(), config.node.site, config.keys.gateway.front(),
       {backend::kCheckTokenMethod, jwt});

@@ -26,22 +26,33 @@ class LiveKitApi {
 
  private:
   struct Refusal {
-    Key token_hash{};
+    // Of a JWT or of a record.
+    Key hash{};
     TimePoint expiry;
+    int status = 0;
     std::string reason;
+  };
+
+  struct RefusalContext {
+    Key token_hash{};
+    std::optional<Key> record_hash;
+    // Whether the client shows only an HTTP status, and no close reason.
+    bool needs_status = false;
   };
 
   void handle_upgrade(const http::HttpRequest& request, const http::UpgradeResponder& respond);
   http::HttpResponse validate_request(const http::HttpRequest& request);
-  std::optional<http::HttpResponse> map_refusal(const Key& token_hash, const std::string& reason);
-  // Throws HttpError 401 if the directory refuses `jwt`. Blocks.
+  std::optional<http::HttpResponse> map_refusal(const RefusalContext& context, const std::string& reason);
+  void add_refusal(Refusal refusal);
+  std::optional<Refusal> find_refusal(const Key& hash);
+  // Throws HttpError if the directory refuses `jwt`, or a join with it has just failed. Blocks.
   void check_token(const GatewayConfig& config, const std::string& jwt);
 
   SignalingDispatcher& dispatcher_;
   const ConfigSource get_config_;
   const std::atomic<bool>& is_draining_;
   std::mutex mutex_;
-  // The latest joins that have had status 401.
+  // The latest joins that have had an HTTP status, and records whose memberships have ended.
   std::deque<Refusal> refusals_;
   SignalingForwarder forwarder_;
 };

@@ -87,7 +87,7 @@ LiveKitSignaling::LiveKitSignaling(std::shared_ptr<http::WebSocket> websocket,
   } else {
     state_ = State::kAwaitingSyncState;
     is_continuing_ = awaits_sync_state_ = true;
-    view_.mark_resumed();
+    view_.mark_resumed({token_.state.track_hashes().begin(), token_.state.track_hashes().end()});
     lk::ReconnectResponse response;
     *response.mutable_server_info() = describe_server("");
     // The client repeats all later packets that it still has. Receivers drop repetitions.
@@ -114,7 +114,6 @@ bool LiveKitSignaling::continue_transports() {
     const livekit::state::Transport& saved = (*token_.state.mutable_transports())[to_integer(role)];
     return get_owner().get_media_connection(role).continue_transport(
         {saved.sealed_keys(),
-         saved.highest_ssrc(),
          saved.record_sequence(),
          static_cast<uint16_t>(saved.transport_sequence()),
          {saved.rollover_counts().begin(), saved.rollover_counts().end()}});
@@ -138,6 +137,7 @@ void LiveKitSignaling::handle_tick(TimePoint now) {
     if (now >= resumption_time_) resume_membership();
   }
   if (state_ != State::kJoined || find_roster() == nullptr) return;
+  if (now >= start_time_ + kMaxSyncStateDelay) handle_early_offer();
   if (now >= migration_time_ || has_failed_path()) request_resumption();
   if (now >= start_time_ + kTrackConfirmationTimeout && view_.stop_awaiting_tracks())
     report_changes();
@@ -168,9 +168,12 @@ void LiveKitSignaling::request_resumption() {
   migration_time_ = path_check_time_ = kNever;
   data_->stop_acknowledgements();
   refresh_token();
-  // An older client resumes only when its WebSocket closes.
-  if (has_two_connections_ && join_request_.client_info().protocol() < kLeaveActionProtocolVersion)
+  // Android's SDK, and any older one, resumes only when its WebSocket closes.
+  const lk::ClientInfo& client = join_request_.client_info();
+  if (client.sdk() == lk::ClientInfo::ANDROID ||
+      (has_two_connections_ && client.protocol() < kLeaveActionProtocolVersion)) {
     return close_session();
+  }
   // Media continues until the client has closed this WebSocket.
   send_leave_request(lk::LeaveRequest::RESUME, lk::MIGRATION);
 }
@@ -291,6 +294,7 @@ void LiveKitSignaling::report_changes() {
   if (const membership::Member* member = roster->find_member(MemberId{member_id_}))
     enforce_moderation(*member);
   lk::ParticipantUpdate update = view_.take_changes(*roster, member_id_, describe_own_tracks());
+  if (view_.take_track_change()) refresh_token();
   if (!update.participants().empty())
     send_response(&lk::SignalResponse::mutable_update, std::move(update));
   lk::RoomUpdate room_update;
@@ -348,7 +352,19 @@ void LiveKitSignaling::send_offer(const AnswerEvent& event) {
 
 // The gateway and the receivers enforce these anyway. The client only learns of them here.
 void LiveKitSignaling::enforce_moderation(const membership::Member& member) {
+  const auto request_mute = [&](const LiveKitPublications::Track& track, bool is_muted) {
+    lk::MuteTrackRequest request;
+    request.set_sid(track.info.sid());
+    request.set_muted(is_muted);
+    send_response(&lk::SignalResponse::mutable_mute, std::move(request));
+  };
+  // Only the user may unmute a track, but rtc-node has neither a user nor a call for that.
+  const SourceMask unmuted_sources = join_request_.client_info().sdk() == lk::ClientInfo::NODE
+                                         ? token_.state.muted_sources() & ~member.muted_sources
+                                         : 0;
+  if (!awaits_sync_state_) token_.state.set_muted_sources(member.muted_sources);
   for (const LiveKitPublications::Track& track : std::list(publications_.list_tracks())) {
+    if ((unmuted_sources & track.get_source_mask()) != 0) request_mute(track, false);
     if (!track.is_allowed_by(member.grants)) {
       publications_.remove_track(track.info.sid());
       lk::TrackUnpublishedResponse response;
@@ -357,11 +373,7 @@ void LiveKitSignaling::enforce_moderation(const membership::Member& member) {
     } else if ((member.muted_sources & track.get_source_mask()) == 0 || track.info.muted()) {
       mute_requested_sids_.erase(track.info.sid());
     } else if (track.is_started && mute_requested_sids_.insert(track.info.sid()).second) {
-      // Only the user may unmute a track, so the end of a mute causes no request.
-      lk::MuteTrackRequest request;
-      request.set_sid(track.info.sid());
-      request.set_muted(true);
-      send_response(&lk::SignalResponse::mutable_mute, std::move(request));
+      request_mute(track, true);
     }
   }
 }
@@ -431,12 +443,13 @@ void LiveKitSignaling::refresh_token() {
       state_ == State::kJoined || (state_ == State::kJoining && join_request_.reconnect());
   if (!has_response || token_.record.empty()) return;
   *token_.state.mutable_data() = data_->describe_state();
+  *token_.state.mutable_track_hashes() = {view_.get_track_hashes().begin(),
+                                          view_.get_track_hashes().end()};
   for (const ConnectionRole role : list_roles()) {
     const auto handover = get_owner().get_media_connection(role).export_transport();
     if (!handover) continue;
     livekit::state::Transport& saved = (*token_.state.mutable_transports())[to_integer(role)];
     saved.set_sealed_keys(handover->sealed_keys);
-    saved.set_highest_ssrc(handover->highest_ssrc);
     saved.set_record_sequence(handover->record_sequence);
     saved.set_transport_sequence(handover->transport_sequence);
     *saved.mutable_rollover_counts() = {handover->rollover_counts.begin(),

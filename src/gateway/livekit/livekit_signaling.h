@@ -46,6 +46,7 @@ class LiveKitSignaling final : public SignalingSession {
   void handle_request(const lk::SignalRequest& request);
   void handle_sync_state(const lk::SyncState& state);
   void handle_offer(const lk::SessionDescription& offer);
+  void handle_early_offer();
   void handle_answer(const lk::SessionDescription& answer);
   void handle_add_track(const lk::AddTrackRequest& request);
   void handle_metadata(const lk::UpdateParticipantMetadata& request);
@@ -123,6 +124,8 @@ class LiveKitSignaling final : public SignalingSession {
   bool awaits_sync_state_ = false;
   // When the state kAwaitingSyncState ends without a request.
   TimePoint resumption_time_ = kNever;
+  // The latest that has overtaken the SyncState, with which Flutter's SDK sends it concurrently.
+  std::optional<lk::SessionDescription> early_offer_;
   // The earlier gateway's, until that offer.
   std::string previous_answer_;
   // Those that the token has.

@@ -48,7 +48,9 @@ void LiveKitSignaling::handle_request(const lk::SignalRequest& request) {
   lk::RequestResponse refusal;
   switch (request.message_case()) {
     case lk::SignalRequest::kOffer:
-      return handle_offer(request.offer());
+      if (has_two_connections_ || !awaits_sync_state_) return handle_offer(request.offer());
+      early_offer_ = request.offer();
+      return;
     case lk::SignalRequest::kAnswer:
       return handle_answer(request.answer());
     case lk::SignalRequest::kUpdateMetadata:
@@ -98,6 +100,11 @@ void LiveKitSignaling::handle_sync_state(const lk::SyncState& state) {
     send_layer_demand(track.info.sid(), {true});
   subscriptions_.restore_subscriptions(state);
   data_->restore_channels(state);
+  handle_early_offer();
+}
+
+void LiveKitSignaling::handle_early_offer() {
+  if (const auto offer = std::exchange(early_offer_, std::nullopt)) handle_offer(*offer);
 }
 
 void LiveKitSignaling::handle_offer(const lk::SessionDescription& offer) {

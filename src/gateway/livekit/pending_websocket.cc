@@ -44,6 +44,7 @@ http::WebSocketCallbacks PendingWebSocket::handle_upgrade(
   for (std::string& message : std::exchange(early_messages_, {}))
     websocket->send_binary(std::move(message));
   websocket->set_close_reason(close_reason_);
+  if (!has_close_frame_) websocket->omit_close_frame();
   if (is_closed_) websocket->close();
   return {.handle_message =
               [this](std::string_view message) {
@@ -70,9 +71,9 @@ size_t PendingWebSocket::get_queued_size() const {
 void PendingWebSocket::close() {
   std::unique_lock lock(mutex_);
   is_closed_ = true;
+  std::optional<http::HttpResponse> response = map_refusal_(close_reason_);
   if (websocket_) return websocket_->close();
-  std::optional<http::HttpResponse> response =
-      respond_ && early_messages_.empty() ? map_refusal_(close_reason_) : std::nullopt;
+  if (!respond_ || !early_messages_.empty()) response.reset();
   const http::UpgradeResponder respond = response ? std::exchange(respond_, nullptr) : nullptr;
   lock.unlock();
   if (!response) return request_upgrade();
@@ -82,8 +83,14 @@ void PendingWebSocket::close() {
 
 void PendingWebSocket::set_close_reason(const std::string& reason) {
   const std::lock_guard lock(mutex_);
-  if (websocket_) return websocket_->set_close_reason(reason);
   close_reason_ = reason;
+  if (websocket_) websocket_->set_close_reason(reason);
+}
+
+void PendingWebSocket::omit_close_frame() {
+  const std::lock_guard lock(mutex_);
+  has_close_frame_ = false;
+  if (websocket_) websocket_->omit_close_frame();
 }
 
 void PendingWebSocket::mark_authorized() {

@@ -11,7 +11,7 @@ namespace listcast::gateway {
 class PendingWebSocket final : public http::WebSocket,
                                public std::enable_shared_from_this<PendingWebSocket> {
  public:
-  // Returns the response for a close reason, or nothing to send the reason in a close frame.
+  // Gets the reason at each close. Its result, if any, replaces an upgrade that is still pending.
   using RefusalMapper = std::function<std::optional<http::HttpResponse>(const std::string& reason)>;
 
   PendingWebSocket(http::UpgradeResponder respond, RefusalMapper map_refusal,
@@ -30,6 +30,7 @@ class PendingWebSocket final : public http::WebSocket,
   void send_binary(std::string message) override;
   size_t get_queued_size() const override;
   void close() override;
+  void omit_close_frame() override;
   void set_close_reason(const std::string& reason) override;
   void mark_authorized() override;
 
@@ -45,6 +46,7 @@ class PendingWebSocket final : public http::WebSocket,
   std::vector<std::string> early_messages_;
   std::string close_reason_;
   bool is_authorized_ = false;
+  bool has_close_frame_ = true;
   bool is_closed_ = false;
   const RefusalMapper map_refusal_;
   const size_t max_message_size_;

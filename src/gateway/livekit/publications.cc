@@ -156,16 +156,21 @@ void LiveKitPublications::remove_track(const std::string& sid) {
 }
 
 void LiveKitPublications::bind_sections(const std::vector<webrtc::MediaSection>& sections) {
-  // Firefox names a track differently in its offer.
+  // Firefox names every track differently in its offer, and libwebrtc one that it has sent before.
   for (const bool needs_same_id : {true, false}) {
     for (const webrtc::MediaSection& section : sections) {
       if (std::ranges::count(tracks_, section.mid, &Track::mid) > 0) continue;
       const auto track = std::ranges::find_if(tracks_, [&](const Track& candidate) {
         return candidate.mid.empty() && can_send(section, candidate.info) &&
                (needs_same_id ? candidate.cid == section.track_id
-                              : section.track_id.starts_with('{'));
+                              : section.track_id.starts_with('{') ||
+                                    retired_ids_.contains(candidate.cid));
       });
-      if (track != tracks_.end()) track->mid = section.mid;
+      if (track == tracks_.end()) continue;
+      track->mid = section.mid;
+      // The next gateway gets it from the SyncState.
+      if (!track->info.codecs().empty())
+        track->info.mutable_codecs(0)->set_cid(section.track_id.substr(0, kMaxCidBytes));
     }
   }
 }
@@ -175,10 +180,16 @@ void LiveKitPublications::complete_offer(TimePoint now, OfferRequest& request) {
   const auto find_section = [&](const Track& track) {
     return std::ranges::find(sections, track.mid, &webrtc::MediaSection::mid);
   };
+  retired_ids_.clear();
+  for (const webrtc::MediaSection& section : sections) {
+    if (!section.can_send) retired_ids_.insert(section.track_id);
+  }
   std::erase_if(tracks_, [&](const Track& track) {
     if (track.mid.empty()) return now - track.request_time > kOfferTimeout;
     const auto section = find_section(track);
-    return section == sections.end() || !can_send(*section, track.info);
+    if (section != sections.end() && can_send(*section, track.info)) return false;
+    retired_ids_.insert(track.cid);
+    return true;
   });
   bind_sections(sections);
   reject_inactive_sections(sections);

@@ -55,6 +55,8 @@ class LiveKitPublications {
   Publications publications_;
   // Those of its sections that send without a track, as they were answered.
   std::vector<webrtc::MediaSection> unannounced_sections_;
+  // The track ids that it no longer sends.
+  std::set<std::string> retired_ids_;
 };
 
 // Removes RED from `section` if `track` forbids it. A browser would encrypt a RED packet as one

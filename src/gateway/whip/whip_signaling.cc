@@ -29,12 +29,6 @@ OfferRequest read_offer(const std::string& sdp) {
   return request;
 }
 
-int choose_status(std::string_view code) {
-  if (code == "invalid_token" || code == "token_expired") return 401;
-  if (code == "permission_denied" || code == "call_full") return 403;
-  return code == "invalid_sdp" ? 400 : 503;
-}
-
 }  // namespace
 
 WhipSignaling::WhipSignaling(std::shared_ptr<http::WebSocket> websocket, const std::string& token,
@@ -81,7 +75,7 @@ void WhipSignaling::handle_error(const ErrorEvent& error) {
   // The client can neither move nor offer again.
   if (!error.is_fatal && error.request_type != "offer" && error.code != "draining") return;
   respond_(http::make_json_response({{"error", error.message}, {"code", error.code}},
-                                    choose_status(error.code)));
+                                    choose_refusal_status(error.code)));
   add_request(LeaveRequest{});
 }
 

@@ -186,6 +186,8 @@ TEST_P(LiveKitDataTest, ActiveSenderWithoutRpcsMayRepeatMessagesUntilATimeout) {
   start_bridge();
   send_packet(0);
   run_steps(200ms);
+  EXPECT_TRUE(saved_state_.may_repeat_messages());
+  saved_state_ = bridge_.value().describe_state();
   move_members();
   send_packet(0);
   run_steps(17s);

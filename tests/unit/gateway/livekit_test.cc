@@ -36,6 +36,13 @@ std::string find_attribute(const std::string& sdp, const std::string& name) {
   return match.str(1);
 }
 
+lk::SignalRequest make_publishing_offer(const std::string& track_id) {
+  lk::SignalRequest request;
+  request.mutable_offer()->set_sdp(set_fingerprint(std::regex_replace(
+      testing::kWebRtcOffer, std::regex("a=sendonly"), "a=sendonly\r\na=msid:- " + track_id)));
+  return request;
+}
+
 // The ICE, DTLS and SRTP of a client's peer connection.
 struct ClientTransport {
   explicit ClientTransport(testing::MemoryNetwork::Port& bound_port) : port(bound_port) {}
@@ -110,6 +117,7 @@ class LiveKitTest : public GatewayFixture {
     request.mutable_connection_settings()->set_auto_subscribe(true);
     request.set_reconnect(reconnects);
     request.mutable_client_info()->set_protocol(protocol_);
+    request.mutable_client_info()->set_sdk(sdk_);
     gateways_[gateway_index].open_session(
         client.websocket, std::make_unique<LiveKitSignaling>(client.websocket, std::move(token),
                                                              request, has_two_connections_));
@@ -180,9 +188,24 @@ class LiveKitTest : public GatewayFixture {
                              : published.at(0);
   }
 
+  // As a new client sees them.
+  std::vector<std::string> list_track_sids(const std::string& identity) {
+    const Client observer = connect_client({create_token("observer")});
+    std::vector<std::string> sids;
+    for (const lk::SignalResponse& response : observer.take_responses(lk::SignalResponse::kUpdate)) {
+      for (const lk::ParticipantInfo& info : response.update().participants()) {
+        if (info.identity() != identity) continue;
+        sids.clear();
+        for (const lk::TrackInfo& track : info.tracks()) sids.push_back(track.sid());
+      }
+    }
+    return sids;
+  }
+
   // Of the clients that connect later.
   bool has_two_connections_ = false;
   int protocol_ = 15;
+  lk::ClientInfo::SDK sdk_ = lk::ClientInfo::UNKNOWN;
   std::deque<ClientTransport> transports_;
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, LiveKitTest, ::testing::Values(1));
@@ -237,6 +260,79 @@ TEST_P(LiveKitTest, ResumesElsewhereWithItsSectionsAndKeysAndWithNewSsrcs) {
   EXPECT_GT(sequences.back(), 1 << 15);
 }
 
+// Android's SDK repeats one token for all attempts. A repeated SSRC would repeat SRTP's nonces.
+TEST_P(LiveKitTest, EachUseOfOneTokenGetsHigherSsrcs) {
+  add_browser(1);
+  const Client first = connect_client({create_token("ann")});
+  const lk::SessionDescription answer = negotiate_sections(first, 1);
+  connect_transport(add_transport(), answer.sdp());
+  livekit::AccessToken token = first.take_token();
+  uint32_t highest_ssrc = 0;
+  for (uint32_t attempt = 0; attempt < 6; ++attempt) {
+    token.state.set_use_count(attempt);
+    const Client second = connect_client(token, true, attempt % 2);
+    lk::SignalRequest request;
+    *request.mutable_sync_state()->mutable_answer() = answer;
+    second.send_request(request);
+    const std::vector<uint32_t> ssrcs =
+        webrtc::parse_offer(negotiate_sections(second, 1).sdp()).sections.at(1).ssrcs;
+    EXPECT_GT(ssrcs.at(0), std::exchange(highest_ssrc, ssrcs.at(1)) + 100);
+  }
+}
+
+// Flutter's SDK sends both concurrently.
+TEST_P(LiveKitTest, OfferThatOvertakesTheSyncStateKeepsTheClientsTracks) {
+  const Client first = connect_client({create_token("ann")});
+  lk::SignalRequest sync_request;
+  *sync_request.mutable_sync_state()->add_publish_tracks() =
+      add_track(first, lk::CAMERA).track_published();
+  const lk::SignalRequest offer = make_publishing_offer("cid");
+  first.send_request(offer);
+  run_for(100ms);
+  connect_transport(add_transport(),
+                    first.take_responses(lk::SignalResponse::kAnswer).at(0).answer().sdp());
+  const Client second = connect_client(first.take_token(), true, 1);
+  for (const lk::SignalRequest& request : {offer, sync_request}) {
+    second.send_request(request);
+    run_for(100ms);
+  }
+  EXPECT_THAT(second.take_responses(lk::SignalResponse::kAnswer), SizeIs(1));
+  EXPECT_THAT(list_track_sids("ann"), SizeIs(1));
+}
+
+// libwebrtc invents an id for a track whose earlier sender still exists.
+TEST_P(LiveKitTest, PublishesATrackAgainUnderAnotherId) {
+  const Client first = connect_client({create_token("ann")});
+  add_track(first, lk::CAMERA);
+  first.send_request(make_publishing_offer("cid"));
+  run_for(100ms);
+  connect_transport(add_transport(),
+                    first.take_responses(lk::SignalResponse::kAnswer).at(0).answer().sdp());
+  lk::SignalRequest offer = make_publishing_offer("invented");
+  // Android stops the first sender.
+  offer.mutable_offer()->set_sdp(
+      std::regex_replace(offer.offer().sdp(), std::regex("a=mid:0"), "a=mid:2"));
+  add_track(first, lk::CAMERA);
+  first.send_request(offer);
+  run_for(1s);
+  EXPECT_THAT(list_track_sids("ann"), SizeIs(1));
+
+  lk::SignalRequest request;
+  const auto updates = first.take_responses(lk::SignalResponse::kUpdate);
+  for (const lk::SignalResponse& response : updates) {
+    for (const lk::ParticipantInfo& info : response.update().participants()) {
+      if (info.identity() != "ann" || info.tracks_size() != 1) continue;
+      request.mutable_sync_state()->clear_publish_tracks();
+      *request.mutable_sync_state()->add_publish_tracks()->mutable_track() = info.tracks(0);
+    }
+  }
+  const Client second = connect_client(first.take_token(), true, 1);
+  second.send_request(request);
+  second.send_request(offer);
+  run_for(1s);
+  EXPECT_THAT(list_track_sids("ann"), SizeIs(1));
+}
+
 TEST_P(LiveKitTest, RecordThatPrecedesATrackDoesNotUnpublishIt) {
   add_browser(1);
   const Client first = connect_client({create_token("ann")});
@@ -257,6 +353,20 @@ TEST_P(LiveKitTest, RecordThatPrecedesATrackDoesNotUnpublishIt) {
     }
   }
   EXPECT_THAT(track_counts, ::testing::AllOf(Not(IsEmpty()), ::testing::Each(2)));
+}
+
+// The Rust SDK would take it for one that has left.
+TEST_P(LiveKitTest, ResumptionReportsASilentMemberAtOnce) {
+  client::Participant& silent = add_participant(0);
+  silent.core.join(now(), create_token("silent"));
+  const Client first = connect_client({create_token("ann")});
+  connect_transport(add_transport(), negotiate_sections(first, 1).sdp());
+  silent.port.is_stopped = true;
+  const Client second = connect_client(first.take_token(), true, 1);
+  second.send_offer(1);
+  run_for(100ms);
+  EXPECT_THAT(second.take_responses(lk::SignalResponse::kUpdate).at(0).update().participants(),
+              SizeIs(2));
 }
 
 TEST_P(LiveKitTest, ResumptionWithoutAUsableTransportLeadsToANewConnection) {
@@ -327,10 +437,7 @@ TEST_P(LiveKitTest, PublishesATrackThatIsRequestedAfterItsOffer) {
   has_two_connections_ = true;
   const Client observer = connect_client({create_token("bob")});
   const Client client = connect_client({create_token("ann")});
-  lk::SignalRequest request;
-  request.mutable_offer()->set_sdp(std::regex_replace(
-      testing::kWebRtcOffer, std::regex("a=sendonly"), "a=sendonly\r\na=msid:- cid"));
-  client.send_request(request);
+  client.send_request(make_publishing_offer("cid"));
   run_for(100ms);
   EXPECT_THAT(client.take_responses(lk::SignalResponse::kAnswer).at(0).answer().sdp(),
               HasSubstr("a=recvonly"));
@@ -345,12 +452,16 @@ TEST_P(LiveKitTest, DrainClosesTheWebSocketOfAClientThatKnowsNoLeaveActions) {
   const Client current = connect_client({create_token("ann")});
   protocol_ = 12;
   const Client old = connect_client({create_token("bob")});
+  protocol_ = 13;
+  sdk_ = lk::ClientInfo::ANDROID;
+  const Client android = connect_client({create_token("cat")});
   gateways_[0].get_core().start_drain(now());
   run_for(3s);
   EXPECT_EQ(current.take_responses(lk::SignalResponse::kLeave).at(0).leave().action(),
             lk::LeaveRequest::RESUME);
   EXPECT_THAT(old.take_responses(lk::SignalResponse::kLeave), IsEmpty());
   EXPECT_TRUE(old.websocket->is_closed);
+  EXPECT_TRUE(android.websocket->is_closed);
 }
 
 TEST_P(LiveKitTest, RecordOfALeftMemberLeadsToANewJoinWithTheBackendsToken) {
