@@ -119,8 +119,8 @@ std::optional<TransportHandover> MediaConnection::export_transport() {
   if (!awaits_route_) data_->transport_sequence = connection_.get_downlink().get_next_sequence();
   data_->keys.highest_ssrc = connection_.get_highest_ssrc();
   return TransportHandover{seal_transport_keys(resources_, data_->keys),
-                           data_->records.get_next_sequence(),
-                           data_->transport_sequence, connection_.list_rollover_counts()};
+                           data_->records.get_next_sequence(), data_->transport_sequence,
+                           connection_.list_rollover_counts()};
 }
 
 bool MediaConnection::is_handover_outdated() {
@@ -143,9 +143,7 @@ bool MediaConnection::continue_transport(const TransportHandover& handover) {
   connection_.continue_session(keys->srtp, keys->local_fingerprint, first_ssrc,
                                handover.rollover_counts);
   data_.reset(new DataTransport{
-      *keys,
-      {keys->records, resources_.random(), record_sequence},
-      handover.transport_sequence});
+      *keys, {keys->records, resources_.random(), record_sequence}, handover.transport_sequence});
   connection_.get_downlink().set_next_sequence(handover.transport_sequence +
                                                kTransportSequenceStep);
   dtls_.skip_handshake();
@@ -191,7 +189,8 @@ void MediaConnection::handle_dtls_result(TimePoint now, const DtlsServer::Result
     connection_.set_keys(*result.keys);
     if ((accepts_data_channels_ || needs_close_notice_) && result.record_keys) {
       data_.reset(new DataTransport{
-          {*result.keys, *result.record_keys, resources_.host.get_wall_time(), 0, resources_.dtls->get_fingerprint()},
+          {*result.keys, *result.record_keys, resources_.host.get_wall_time(), 0,
+           resources_.dtls->get_fingerprint()},
           {*result.record_keys, resources_.random(), webrtc::DtlsRecordLayer::kFirstSequence}});
     }
     handler_.handle_connected(now, {role_});

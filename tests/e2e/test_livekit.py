@@ -148,9 +148,10 @@ def test_track_that_is_published_again_reaches_the_others(call):
     """Its earlier sender keeps the track's id, so the offer names it differently."""
     count = len(call.ann.list_events("trackPublished"))
     call.ned.run_script(
-        """const { sid, track, source } = room.localParticipant.trackPublications.values().next().value;
-        await room.localParticipant.unpublishTrack(sid, false);
-        await room.localParticipant.publishTrack(track, new livekit.TrackPublishOptions({ source }));"""
+        """const participant = room.localParticipant;
+        const [{ sid, track, source }] = participant.trackPublications.values();
+        await participant.unpublishTrack(sid, false);
+        await participant.publishTrack(track, new livekit.TrackPublishOptions({ source }));"""
     )
     wait_until(lambda: len(call.ann.list_events("trackPublished")) > count)
     call.ann.wait_for_media("ned")

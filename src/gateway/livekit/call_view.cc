@@ -78,21 +78,27 @@ lk::ParticipantUpdate LiveKitCallView::take_changes(const membership::Roster& ro
   }
   tracks_.clear();
   std::set<uint32_t> withheld_ids;
-  std::map<uint32_t, uint32_t> hashes;
+  if (!is_current(roster)) withheld_ids.insert(member_id);
+  Knowledge knowledge = is_current(roster) ? Knowledge{roster.version} : knowledge_;
   for (const ParticipantDescription& participant : participants_) {
     const membership::Member* member = roster.find_member(MemberId{participant.member_id});
     if (member == nullptr) continue;
     const uint32_t id = participant.member_id;
     add_tracks(participant, current[id] = livekit::describe_participant(*member));
-    hashes[id] = hash_tracks(current[id]);
+    const uint32_t hash = hash_tracks(current[id]);
+    const auto known = knowledge_.track_hashes.find(id);
+    const bool has_changed = known != knowledge_.track_hashes.end() && known->second != hash;
     // The Rust SDK takes a member that is missing after a resumption for one that has left.
-    const auto known = track_hashes_.find(id);
-    if (awaits_tracks_ && participant.has_outdated_tracks && known != track_hashes_.end() &&
-        std::exchange(hashes[id], known->second) != known->second) {
+    if (has_changed && awaits_tracks_ && participant.has_outdated_tracks) {
+      withheld_ids.insert(id);
+      knowledge.track_hashes[id] = known->second;
+    } else if (has_changed || is_current(roster)) {
+      knowledge.track_hashes[id] = hash;
+    } else {
       withheld_ids.insert(id);
     }
   }
-  has_track_change_ |= std::exchange(track_hashes_, hashes) != hashes;
+  has_knowledge_change_ |= std::exchange(knowledge_, knowledge) != knowledge;
   // A client knows a participant by its identity, so a departure precedes its successor.
   lk::ParticipantUpdate update;
   for (const auto& [id, reported] : reported_participants_) {

@@ -9,12 +9,20 @@ namespace listcast::gateway {
 // Describes a call in LiveKit's terms, and remembers what one client has been told.
 class LiveKitCallView {
  public:
+  // What the client has been told. The record of its next gateway can be older.
+  struct Knowledge {
+    uint64_t roster_version = 0;
+    // By member id.
+    std::map<uint32_t, uint32_t> track_hashes;
+
+    bool operator==(const Knowledge&) const = default;
+  };
+
   void set_participants(const ParticipantsEvent& event);
   // The client knows the call from an earlier gateway, and keeps tracks that lack their details.
-  // `track_hashes` is that gateway's result of get_track_hashes.
-  void mark_resumed(std::map<uint32_t, uint32_t> track_hashes) {
+  void mark_resumed(Knowledge knowledge) {
     is_resumed_ = awaits_tracks_ = true;
-    track_hashes_ = std::move(track_hashes);
+    knowledge_ = std::move(knowledge);
   }
   // Until this call, a member is not reported while its tracks are only those of the record, and
   // differ from what the client knows. Returns whether that was so.
@@ -25,10 +33,13 @@ class LiveKitCallView {
                                      const lk::ParticipantInfo& own_details);
   // Those of the participants that take_changes has returned, by sid.
   const std::map<std::string, LiveKitSubscriptions::Track>& get_tracks() const { return tracks_; }
-  // Of the tracks that the client has been told of, by member id.
-  const std::map<uint32_t, uint32_t>& get_track_hashes() const { return track_hashes_; }
-  // Returns whether those have changed since the previous call.
-  bool take_track_change() { return std::exchange(has_track_change_, false); }
+  const Knowledge& get_knowledge() const { return knowledge_; }
+  // Returns whether that has changed since the previous call.
+  bool take_knowledge_change() { return std::exchange(has_knowledge_change_, false); }
+  // Of any other roster, only the changes of tracks are reported.
+  bool is_current(const membership::Roster& roster) const {
+    return roster.version >= knowledge_.roster_version;
+  }
   const std::vector<ParticipantDescription>& list_participants() const { return participants_; }
   lk::SpeakersChanged take_speaker_changes(const SpeakersEvent& event);
 
@@ -41,8 +52,8 @@ class LiveKitCallView {
   // By member id. A member that the client may know from an earlier gateway has only its names.
   std::map<uint32_t, lk::ParticipantInfo> reported_participants_;
   std::map<std::string, LiveKitSubscriptions::Track> tracks_;
-  std::map<uint32_t, uint32_t> track_hashes_;
-  bool has_track_change_ = false;
+  Knowledge knowledge_;
+  bool has_knowledge_change_ = false;
   std::vector<uint32_t> speaker_ids_;
 };
 

@@ -238,7 +238,7 @@ void LiveKitDataBridge::handle_timeout(TimePoint now) {
 }
 
 TimePoint LiveKitDataBridge::get_next_deadline() const {
-  TimePoint deadline = 
+  TimePoint deadline =
       std::min({input_.get_next_deadline(), safe_time_, progress_time_, repetition_deadline_});
   for (const Transport& transport : transports_) {
     if (transport.is_started)

@@ -75,7 +75,8 @@ uint32_t LiveKitDataInput::get_completed_sequence() const {
 bool LiveKitDataInput::submit_message(TimePoint now, const Submission& submission) {
   const auto& [payload, options, sequence, position] = submission;
   // The same packet gets the same id at the next gateway, so its receivers drop a repetition.
-  const uint64_t id = (uint64_t{options_.connection_index} << 32) + (sequence != 0 ? sequence : position);
+  const uint64_t id =
+      (uint64_t{options_.connection_index} << 32) + (sequence != 0 ? sequence : position);
   const DataSendResult result = core_.send_data(now, as_bytes(payload), options, id);
   if (result.error == ErrorCode::kQueueFull) return false;
   if (options.is_reliable && result.error == ErrorCode::kOk) {
@@ -84,8 +85,8 @@ bool LiveKitDataInput::submit_message(TimePoint now, const Submission& submissio
     has_activity_ = true;
   } else if (options.is_reliable) {
     options_.report_failure({{"reason", to_string(result.error)},
-                     {"sequence", sequence},
-                     {"topic", options.topic.substr(0, kMaxDataTopicBytes)}});
+                             {"sequence", sequence},
+                             {"topic", options.topic.substr(0, kMaxDataTopicBytes)}});
   }
   return true;
 }
@@ -97,9 +98,9 @@ void LiveKitDataInput::handle_result(TimePoint now, const DataResult& result) {
   held_count_ -= entry->first > released_id_;
   if (!result.unconfirmed_recipients.empty()) {
     options_.report_failure({{"reason", "unconfirmed"},
-                     {"sequence", entry->second.sequence},
-                     {"topic", entry->second.topic},
-                     {"recipients", result.unconfirmed_recipients}});
+                             {"sequence", entry->second.sequence},
+                             {"topic", entry->second.topic},
+                             {"recipients", result.unconfirmed_recipients}});
   }
   pending_messages_.erase(entry);
 }

@@ -62,8 +62,7 @@ ConnectRequest read_connect_request(const GatewayConfig& config, const http::Htt
     }
     const auth::TokenResult token = auth::parse_token(result.token.jwt);
     if (!token.claims) throw http::HttpError(401, token.error);
-    if (result.token.record.empty() &&
-        token.claims->expiry + kClockTolerance < now)
+    if (result.token.record.empty() && token.claims->expiry + kClockTolerance < now)
       throw http::HttpError(401, "the token has expired");
     result.call_name = token.claims->call;
   } catch (const std::invalid_argument& error) {
@@ -159,12 +158,13 @@ void LiveKitApi::handle_upgrade(const http::HttpRequest& request,
 }
 
 std::optional<http::HttpResponse> LiveKitApi::map_refusal(const RefusalContext& context,
-                                                          const std::string& reason) {
+                                                          const std::string& reason,
+                                                          bool is_pending) {
   const std::string code = reason.substr(0, reason.find(':'));
   const int status = choose_refusal_status(code);
   if (context.record_hash && code == "removed")
     add_refusal({*context.record_hash, io::read_clock() + kRecordLifetime, status, reason});
-  if (status != 401 && (!context.needs_status || reason.empty())) return std::nullopt;
+  if (!is_pending || (status != 401 && !context.needs_status)) return std::nullopt;
   add_refusal({context.token_hash, io::read_clock() + kRefusalLifetime, status, reason});
   return make_text_response(status, reason);
 }

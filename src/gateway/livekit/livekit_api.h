@@ -42,7 +42,8 @@ class LiveKitApi {
 
   void handle_upgrade(const http::HttpRequest& request, const http::UpgradeResponder& respond);
   http::HttpResponse validate_request(const http::HttpRequest& request);
-  std::optional<http::HttpResponse> map_refusal(const RefusalContext& context, const std::string& reason);
+  std::optional<http::HttpResponse> map_refusal(const RefusalContext& context,
+                                                const std::string& reason, bool is_pending);
   void add_refusal(Refusal refusal);
   std::optional<Refusal> find_refusal(const Key& hash);
   // Throws HttpError if the directory refuses `jwt`, or a join with it has just failed. Blocks.

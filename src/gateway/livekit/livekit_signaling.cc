@@ -1,9 +1,8 @@
-// What a LiveKitSignaling tells its client. livekit_signaling_requests.cc has the other direction.
+// The start and the end of a LiveKitSignaling's session, and its timers.
 #include "gateway/livekit/livekit_signaling.h"
 
 #include <fmt/format.h>
 
-#include "gateway/livekit/subscriber_offer.h"
 #include "gateway/media_connection.h"
 #include "gateway/resumption_record.h"
 #include "livekit/descriptions.h"
@@ -20,20 +19,11 @@ constexpr int kPingIntervalSeconds = 1;
 constexpr int kPingTimeoutSeconds = 2;
 // Of a join that has waited inside the gateway. SDKs wait this long for the JoinResponse.
 constexpr Duration kJoinTimeout = 5s;
-constexpr Duration kAnswerApplicationDelay = 50ms;
 // Swift's SDK sends nothing until an offer has repaired its peer connection. By this time, the end
 // of an abandoned WebSocket has been read.
 constexpr Duration kMaxSyncStateDelay = 300ms;
-// An idle client is silent for up to 6 s, so it gets SCTP heartbeats.
-constexpr Duration kMinProbedSilence = 1500ms;
-constexpr Duration kPathCheckInterval = 250ms;
-constexpr Duration kPathTimeout = 4s;
 // Of the other members, after a resumption.
 constexpr Duration kTrackConfirmationTimeout = 3s;
-// The first with LeaveRequest.action.
-constexpr int kLeaveActionProtocolVersion = 13;
-// Three layers with their retransmissions, of each track.
-constexpr int kMaxStreamNameCount = 2 * kMaxTracksPerMember;
 
 // Unless a ReconnectResponse confirms a packet, these never send those that they have held back.
 // The gateway therefore makes them spend their first number on a reply.
@@ -87,12 +77,14 @@ LiveKitSignaling::LiveKitSignaling(std::shared_ptr<http::WebSocket> websocket,
   } else {
     state_ = State::kAwaitingSyncState;
     is_continuing_ = awaits_sync_state_ = true;
-    view_.mark_resumed({token_.state.track_hashes().begin(), token_.state.track_hashes().end()});
+    view_.mark_resumed({token_.state.roster_version(),
+                        {token_.state.track_hashes().begin(), token_.state.track_hashes().end()}});
     lk::ReconnectResponse response;
     *response.mutable_server_info() = describe_server("");
     // The client repeats all later packets that it still has. Receivers drop repetitions.
-    response.set_last_message_seq(std::max<uint32_t>(
-        token_.state.data().completed_sequence(), needs_nonzero_sequence(join_request_.client_info())));
+    response.set_last_message_seq(
+        std::max<uint32_t>(token_.state.data().completed_sequence(),
+                           needs_nonzero_sequence(join_request_.client_info())));
     if (turn) *response.add_ice_servers() = describe_turn_server(*turn);
     send_response(&lk::SignalResponse::mutable_reconnect, std::move(response));
     send_token(token_);
@@ -102,27 +94,6 @@ LiveKitSignaling::LiveKitSignaling(std::shared_ptr<http::WebSocket> websocket,
 const membership::Roster* LiveKitSignaling::find_roster() const {
   const client::ClientCore* core = get_owner().find_core();
   return core != nullptr ? core->find_directory_roster() : nullptr;
-}
-
-std::vector<ConnectionRole> LiveKitSignaling::list_roles() const {
-  if (has_two_connections_) return {ConnectionRole::kMain, ConnectionRole::kUplink};
-  return {ConnectionRole::kMain};
-}
-
-bool LiveKitSignaling::continue_transports() {
-  return std::ranges::all_of(list_roles(), [&](ConnectionRole role) {
-    const livekit::state::Transport& saved = (*token_.state.mutable_transports())[to_integer(role)];
-    return get_owner().get_media_connection(role).continue_transport(
-        {saved.sealed_keys(),
-         saved.record_sequence(),
-         static_cast<uint16_t>(saved.transport_sequence()),
-         {saved.rollover_counts().begin(), saved.rollover_counts().end()}});
-  });
-}
-
-void LiveKitSignaling::resume_membership() {
-  state_ = State::kJoining;
-  add_request(ResumeRequest{token_.record, static_cast<uint16_t>(token_.state.use_count())});
 }
 
 void LiveKitSignaling::handle_event(TimePoint now, const Event& event) {
@@ -153,31 +124,6 @@ void LiveKitSignaling::handle_tick(TimePoint now) {
     refresh_token();
 }
 
-// An SDK notices that only when ICE fails, which can take 30 s.
-bool LiveKitSignaling::has_failed_path() {
-  if (now_ < path_check_time_) return false;
-  path_check_time_ = now_ + kPathCheckInterval;
-  return std::ranges::any_of(list_roles(), [&](ConnectionRole role) {
-    const Duration silence =
-        now_ - get_owner().get_media_connection(role).get_ice_session().get_receive_time();
-    return silence >= kMinProbedSilence && data_->send_heartbeat(role) && silence >= kPathTimeout;
-  });
-}
-
-void LiveKitSignaling::request_resumption() {
-  migration_time_ = path_check_time_ = kNever;
-  data_->stop_acknowledgements();
-  refresh_token();
-  // Android's SDK, and any older one, resumes only when its WebSocket closes.
-  const lk::ClientInfo& client = join_request_.client_info();
-  if (client.sdk() == lk::ClientInfo::ANDROID ||
-      (has_two_connections_ && client.protocol() < kLeaveActionProtocolVersion)) {
-    return close_session();
-  }
-  // Media continues until the client has closed this WebSocket.
-  send_leave_request(lk::LeaveRequest::RESUME, lk::MIGRATION);
-}
-
 void LiveKitSignaling::handle_timeout(TimePoint now) {
   now_ = now;
   data_->handle_timeout(now);
@@ -185,24 +131,6 @@ void LiveKitSignaling::handle_timeout(TimePoint now) {
 
 TimePoint LiveKitSignaling::get_next_deadline() const {
   return data_ && state_ == State::kJoined ? data_->get_next_deadline() : kNever;
-}
-
-void LiveKitSignaling::record_stream_names() {
-  const auto names = get_owner()
-                         .get_media_connection(ConnectionRole::kUplink)
-                         .get_peer_connection()
-                         .list_simulcast_streams();
-  if (names == stream_names_) return;
-  stream_names_ = names;
-  token_.state.clear_stream_names();
-  for (const webrtc::SimulcastStream& name : names) {
-    if (token_.state.stream_names_size() == kMaxStreamNameCount) break;
-    livekit::state::StreamName& entry = *token_.state.add_stream_names();
-    entry.set_ssrc(name.ssrc);
-    entry.set_mid(name.mid);
-    entry.set_rid(name.rid);
-  }
-  refresh_token();
 }
 
 void LiveKitSignaling::handle_content(const JoinedEvent& event) {
@@ -220,31 +148,21 @@ void LiveKitSignaling::handle_content(const JoinedEvent& event) {
   const auto send_packet = [this](ConnectionRole role, ByteView packet) {
     get_owner().get_media_connection(role).send_data(packet);
   };
-  data_.emplace(*get_owner().find_core(),
-                LiveKitDataBridge::Options{
-                    .connection_index = token_.state.connection_index(),
-                    .state = token_.state.data(),
-                    .is_resumed = join_request_.reconnect(),
-                    .has_uplink_connection = has_two_connections_,
-                    .needs_first_packet =
-                        has_two_connections_ || needs_nonzero_sequence(join_request_.client_info()),
-                    .session_id = static_cast<uint64_t>(
-                        get_owner().get_wall_time().time_since_epoch() / 1us),
-                    .send_packet = send_packet,
-                    .save_state = [this] { refresh_token(); }});
+  data_.emplace(
+      *get_owner().find_core(),
+      LiveKitDataBridge::Options{
+          .connection_index = token_.state.connection_index(),
+          .state = token_.state.data(),
+          .is_resumed = join_request_.reconnect(),
+          .has_uplink_connection = has_two_connections_,
+          .needs_first_packet =
+              has_two_connections_ || needs_nonzero_sequence(join_request_.client_info()),
+          .session_id = static_cast<uint64_t>(get_owner().get_wall_time().time_since_epoch() / 1us),
+          .send_packet = send_packet,
+          .save_state = [this] { refresh_token(); }});
   if (!join_request_.reconnect()) return;
   if (!continue_transports()) return end_session(lk::LeaveRequest::RECONNECT, lk::STATE_MISMATCH);
   refresh_token();
-}
-
-void LiveKitSignaling::handle_content(const ParticipantsEvent& event) {
-  view_.set_participants(event);
-  std::erase_if(received_sequences_, [&](const auto& entry) {
-    return std::ranges::count(event.participants, entry.first,
-                              &ParticipantDescription::member_id) == 0;
-  });
-  if (state_ == State::kJoining) start_session(*find_roster());
-  report_changes();
 }
 
 void LiveKitSignaling::start_session(const membership::Roster& roster) {
@@ -286,182 +204,6 @@ void LiveKitSignaling::start_session(const membership::Roster& roster) {
   join_request_.clear_publisher_offer();
   for (const lk::SignalRequest& request : std::exchange(deferred_requests_, {}))
     handle_request(request);
-}
-
-void LiveKitSignaling::report_changes() {
-  const membership::Roster* roster = find_roster();
-  if (state_ != State::kJoined || roster == nullptr) return;
-  if (const membership::Member* member = roster->find_member(MemberId{member_id_}))
-    enforce_moderation(*member);
-  lk::ParticipantUpdate update = view_.take_changes(*roster, member_id_, describe_own_tracks());
-  if (view_.take_track_change()) refresh_token();
-  if (!update.participants().empty())
-    send_response(&lk::SignalResponse::mutable_update, std::move(update));
-  lk::RoomUpdate room_update;
-  *room_update.mutable_room() = livekit::describe_room(*roster);
-  if (std::exchange(reported_room_, room_update.room().SerializeAsString()) != reported_room_)
-    send_response(&lk::SignalResponse::mutable_room_update, std::move(room_update));
-  subscriptions_.set_tracks(view_.get_tracks());
-  if (auto requirement =
-          pending_offer_ || awaits_sync_state_ ? std::nullopt : subscriptions_.take_requirement())
-    request_sections(std::move(*requirement));
-  submit_state();
-}
-
-void LiveKitSignaling::request_sections(lk::MediaSectionsRequirement requirement) {
-  if (!has_two_connections_) {
-    return send_response(&lk::SignalResponse::mutable_media_sections_requirement,
-                         std::move(requirement));
-  }
-  for (uint32_t index = 0; index < requirement.num_audios() + requirement.num_videos(); ++index)
-    token_.state.add_sections()->set_is_video(index >= requirement.num_audios());
-  create_offer();
-}
-
-void LiveKitSignaling::create_offer() {
-  std::vector<bool> are_videos;
-  for (const livekit::state::Section& section : token_.state.sections())
-    are_videos.push_back(section.is_video());
-  pending_offer_.emplace();
-  const auto parse = [are_videos] {
-    return OfferRequest{.offer = create_subscriber_offer(are_videos),
-                        .options = {.accepts_data_channels = true, .is_local_offer = true}};
-  };
-  add_request(OfferMessage{parse, [this](TimePoint /*now*/, OfferRequest& request) {
-                             subscriptions_.complete_offer(request);
-                           }});
-}
-
-void LiveKitSignaling::send_offer(const AnswerEvent& event) {
-  pending_offer_ =
-      OfferRequest{.subscriptions = event.offer.subscriptions, .options = event.offer.options};
-  const auto& sids = subscriptions_.get_assigned_sids();
-  for (int index = 0; index < token_.state.sections_size(); ++index) {
-    const auto sid = sids.find(std::to_string(index + 1));
-    token_.state.mutable_sections(index)->set_track_sid(sid != sids.end() ? sid->second : "");
-  }
-  // The next gateway's offer has to repeat all sections.
-  refresh_token();
-  lk::SessionDescription offer;
-  offer.set_type("offer");
-  offer.set_sdp(event.sdp);
-  offer.set_id(++local_offer_id_);
-  offer.mutable_mid_to_track_id()->insert(sids.begin(), sids.end());
-  send_response(&lk::SignalResponse::mutable_offer, std::move(offer));
-}
-
-// The gateway and the receivers enforce these anyway. The client only learns of them here.
-void LiveKitSignaling::enforce_moderation(const membership::Member& member) {
-  const auto request_mute = [&](const LiveKitPublications::Track& track, bool is_muted) {
-    lk::MuteTrackRequest request;
-    request.set_sid(track.info.sid());
-    request.set_muted(is_muted);
-    send_response(&lk::SignalResponse::mutable_mute, std::move(request));
-  };
-  // Only the user may unmute a track, but rtc-node has neither a user nor a call for that.
-  const SourceMask unmuted_sources = join_request_.client_info().sdk() == lk::ClientInfo::NODE
-                                         ? token_.state.muted_sources() & ~member.muted_sources
-                                         : 0;
-  if (!awaits_sync_state_) token_.state.set_muted_sources(member.muted_sources);
-  for (const LiveKitPublications::Track& track : std::list(publications_.list_tracks())) {
-    if ((unmuted_sources & track.get_source_mask()) != 0) request_mute(track, false);
-    if (!track.is_allowed_by(member.grants)) {
-      publications_.remove_track(track.info.sid());
-      lk::TrackUnpublishedResponse response;
-      response.set_track_sid(track.info.sid());
-      send_response(&lk::SignalResponse::mutable_track_unpublished, std::move(response));
-    } else if ((member.muted_sources & track.get_source_mask()) == 0 || track.info.muted()) {
-      mute_requested_sids_.erase(track.info.sid());
-    } else if (track.is_started && mute_requested_sids_.insert(track.info.sid()).second) {
-      request_mute(track, true);
-    }
-  }
-}
-
-void LiveKitSignaling::submit_state() {
-  // Until the client has described its tracks again, what the core has inherited holds.
-  if (awaits_sync_state_) return;
-  StateRequest state{.roster_version = find_roster()->version};
-  for (const LiveKitPublications::Track& track : publications_.list_tracks()) {
-    if (track.info.muted() || restricts_subscribers_) state.muted_labels.insert(track.label);
-  }
-  for (const ParticipantDescription& participant : view_.list_participants()) {
-    state.members[participant.member_id] = {
-        subscriptions_.get_video_preference(participant.member_id),
-        received_sequences_[participant.member_id]};
-  }
-  state.details = encode_details(describe_own_tracks());
-  add_request(std::move(state));
-}
-
-lk::ParticipantInfo LiveKitSignaling::describe_own_tracks() const {
-  lk::ParticipantInfo info;
-  info.set_client_protocol(join_request_.client_info().client_protocol());
-  for (const LiveKitPublications::Track& track : publications_.list_tracks())
-    *info.add_tracks() = track.info;
-  return info;
-}
-
-void LiveKitSignaling::handle_content(const AnswerEvent& event) {
-  if (event.offer.options.is_local_offer) return send_offer(event);
-  if (has_two_connections_ && event.role == ConnectionRole::kMain) {
-    pending_offer_.reset();
-    add_request(AnswerAppliedRequest{});
-    return report_changes();
-  }
-  lk::SessionDescription answer;
-  answer.set_type("answer");
-  answer.set_sdp(event.sdp);
-  answer.set_id(offer_id_);
-  const auto& sids = subscriptions_.get_assigned_sids();
-  if (!has_two_connections_) answer.mutable_mid_to_track_id()->insert(sids.begin(), sids.end());
-  send_response(&lk::SignalResponse::mutable_answer, std::move(answer));
-  // No packet leaves before ICE, which follows the first answer.
-  if (!has_two_connections_)
-    answer_confirmation_time_ = has_answered_ ? now_ + kAnswerApplicationDelay : now_;
-  has_answered_ = true;
-  report_started_tracks();
-  report_changes();
-}
-
-void LiveKitSignaling::report_started_tracks() {
-  for (const std::string& sid : publications_.take_started_sids()) {
-    lk::TrackSubscribed notice;
-    notice.set_track_sid(sid);
-    send_response(&lk::SignalResponse::mutable_track_subscribed, std::move(notice));
-  }
-}
-
-void LiveKitSignaling::handle_content(const ResumptionEvent& event) {
-  token_.record = event.record;
-  token_.state.clear_use_count();
-  refresh_token();
-}
-
-void LiveKitSignaling::refresh_token() {
-  const bool has_response =
-      state_ == State::kJoined || (state_ == State::kJoining && join_request_.reconnect());
-  if (!has_response || token_.record.empty()) return;
-  *token_.state.mutable_data() = data_->describe_state();
-  *token_.state.mutable_track_hashes() = {view_.get_track_hashes().begin(),
-                                          view_.get_track_hashes().end()};
-  for (const ConnectionRole role : list_roles()) {
-    const auto handover = get_owner().get_media_connection(role).export_transport();
-    if (!handover) continue;
-    livekit::state::Transport& saved = (*token_.state.mutable_transports())[to_integer(role)];
-    saved.set_sealed_keys(handover->sealed_keys);
-    saved.set_record_sequence(handover->record_sequence);
-    saved.set_transport_sequence(handover->transport_sequence);
-    *saved.mutable_rollover_counts() = {handover->rollover_counts.begin(),
-                                        handover->rollover_counts.end()};
-  }
-  send_token(token_);
-}
-
-void LiveKitSignaling::send_token(const livekit::AccessToken& token) {
-  lk::SignalResponse response;
-  response.set_refresh_token(livekit::format_access_token(token));
-  get_websocket().send_binary(response.SerializeAsString());
 }
 
 void LiveKitSignaling::handle_content(const ErrorEvent& event) {
@@ -525,72 +267,6 @@ void LiveKitSignaling::end_session(lk::LeaveRequest::Action action, lk::Disconne
 void LiveKitSignaling::close_session() {
   state_ = State::kClosing;
   get_websocket().close();
-}
-
-void LiveKitSignaling::handle_content(const SpeakersEvent& event) {
-  lk::SpeakersChanged changes = view_.take_speaker_changes(event);
-  if (state_ == State::kJoined && !changes.speakers().empty())
-    send_response(&lk::SignalResponse::mutable_speakers_changed, std::move(changes));
-}
-
-void LiveKitSignaling::handle_content(const QualityEvent& event) {
-  if (state_ == State::kJoined)
-    send_response(&lk::SignalResponse::mutable_connection_quality, describe_quality(event));
-}
-
-void LiveKitSignaling::handle_content(const LayerDemandEvent& event) {
-  for (const PublicationDemand& demand : event.publications)
-    send_layer_demand(livekit::format_track_sid(member_id_, demand.label), demand.needed_layers);
-}
-
-void LiveKitSignaling::send_layer_demand(const std::string& sid,
-                                         const std::vector<bool>& needed_layers) {
-  const auto& tracks = publications_.list_tracks();
-  const auto track =
-      std::ranges::find(tracks, sid, [](const auto& entry) { return entry.info.sid(); });
-  if (track == tracks.end() || track->info.type() != lk::VIDEO || needed_layers.empty()) return;
-  lk::SubscribedQualityUpdate update;
-  update.set_track_sid(sid);
-  // SDKs differ in the quality that they give to the highest of fewer than three layers.
-  for (const lk::VideoQuality quality : {lk::LOW, lk::MEDIUM, lk::HIGH}) {
-    lk::SubscribedQuality& entry = *update.add_subscribed_qualities();
-    entry.set_quality(quality);
-    entry.set_enabled(needed_layers[std::min<size_t>(quality, needed_layers.size() - 1)]);
-  }
-  lk::SubscribedCodec& codec = *update.add_subscribed_codecs();
-  const std::string& mime_type = track->info.mime_type();
-  codec.set_codec(mime_type.substr(mime_type.find('/') + 1));
-  *codec.mutable_qualities() = update.subscribed_qualities();
-  send_response(&lk::SignalResponse::mutable_subscribed_quality_update, std::move(update));
-}
-
-void LiveKitSignaling::handle_content(const MessagesEvent& event) {
-  for (const IncomingMessage& message : event.messages) {
-    data_->deliver_text(now_, get_owner().get_wall_time(), message);
-    received_sequences_[message.member_id] = message.sequence;
-  }
-  submit_state();
-}
-
-void LiveKitSignaling::handle_content(const RequestResultEvent& event) {
-  const RequestResult& result = event.result;
-  const auto entry = metadata_request_ids_.extract(result.request_id);
-  if (!entry) return;
-  lk::RequestResponse response;
-  response.set_request_id(entry.mapped());
-  response.set_message(result.message);
-  if (result.outcome == RequestOutcome::kSaved) {
-    // The participant's update precedes the response.
-    report_changes();
-  } else if (result.error == ErrorCode::kPermissionDenied) {
-    response.set_reason(lk::RequestResponse::NOT_ALLOWED);
-  } else if (result.outcome == RequestOutcome::kRefused &&
-             result.error != ErrorCode::kDirectoryUnavailable) {
-    response.set_reason(lk::RequestResponse::LIMIT_EXCEEDED);
-  } else {
-    response.set_reason(lk::RequestResponse::UNCLASSIFIED_ERROR);
-  }
-  send_response(&lk::SignalResponse::mutable_request_response, std::move(response));
 }
 
 void LiveKitSignaling::handle_content(const ConnectedEvent& event) {

@@ -1,6 +1,4 @@
 // What a LiveKitSignaling does with the requests of its client.
-#include <fmt/format.h>
-
 #include "gateway/livekit/livekit_signaling.h"
 #include "gateway/media_connection.h"
 
@@ -91,63 +89,6 @@ void LiveKitSignaling::handle_request(const lk::SignalRequest& request) {
   report_changes();
 }
 
-void LiveKitSignaling::handle_sync_state(const lk::SyncState& state) {
-  if (!std::exchange(awaits_sync_state_, false)) return;
-  if (!has_two_connections_) previous_answer_ = state.answer().sdp();
-  publications_.restore_tracks(now_, state);
-  // This gateway starts with all layers, and the earlier one may have paused some.
-  for (const LiveKitPublications::Track& track : publications_.list_tracks())
-    send_layer_demand(track.info.sid(), {true});
-  subscriptions_.restore_subscriptions(state);
-  data_->restore_channels(state);
-  handle_early_offer();
-}
-
-void LiveKitSignaling::handle_early_offer() {
-  if (const auto offer = std::exchange(early_offer_, std::nullopt)) handle_offer(*offer);
-}
-
-void LiveKitSignaling::handle_offer(const lk::SessionDescription& offer) {
-  const bool is_continuing = std::exchange(is_continuing_, false);
-  awaits_sync_state_ = awaits_sync_state_ && has_two_connections_;
-  const auto answer = std::make_shared<webrtc::Offer>();
-  const auto parse = [=, sdp = offer.sdp(), previous_answer = std::exchange(previous_answer_, {})] {
-    OfferRequest request{webrtc::parse_offer(sdp)};
-    request.options.accepts_data_channels = true;
-    if (!previous_answer.empty()) *answer = webrtc::parse_offer(previous_answer);
-    return request;
-  };
-  const auto complete = [=, this, id = offer.id()](TimePoint now, OfferRequest& request) {
-    offer_id_ = id;
-    if (is_continuing) {
-      subscriptions_.restore_sections(*answer);
-      for (const livekit::state::StreamName& name : token_.state.stream_names())
-        request.options.simulcast_streams.push_back({name.ssrc(), name.mid(), name.rid()});
-    }
-    publications_.complete_offer(now, request);
-    if (!has_two_connections_) subscriptions_.complete_offer(request);
-  };
-  add_request(OfferMessage{parse, complete, ConnectionRole::kUplink});
-}
-
-void LiveKitSignaling::handle_answer(const lk::SessionDescription& answer) {
-  // Otherwise it answers an offer of an earlier gateway.
-  if (!pending_offer_ || !std::exchange(pending_offer_->options.is_local_offer, false)) return;
-  add_request(OfferMessage{[sdp = answer.sdp(), offered = *pending_offer_] {
-    OfferRequest request = offered;
-    request.offer = webrtc::parse_offer(sdp);
-    for (const webrtc::MediaSection& section : request.offer.sections) {
-      if (section.can_receive && !section.formats.empty()) continue;
-      const auto source = std::ranges::find(request.subscriptions, section.mid,
-                                            [](const auto& entry) { return entry.second; });
-      if (source == request.subscriptions.end()) continue;
-      request.options.media_stream_ids.erase(source->first);
-      request.subscriptions.erase(source);
-    }
-    return request;
-  }});
-}
-
 void LiveKitSignaling::handle_add_track(const lk::AddTrackRequest& request) {
   lk::RequestResponse refusal;
   *refusal.mutable_add_track() = request;
@@ -187,6 +128,27 @@ void LiveKitSignaling::handle_metadata(const lk::UpdateParticipantMetadata& requ
   if (!request.metadata().empty()) update.metadata = request.metadata();
   metadata_request_ids_[get_owner().find_core()->update_profile(now_, update)] =
       request.request_id();
+}
+
+void LiveKitSignaling::handle_content(const RequestResultEvent& event) {
+  const RequestResult& result = event.result;
+  const auto entry = metadata_request_ids_.extract(result.request_id);
+  if (!entry) return;
+  lk::RequestResponse response;
+  response.set_request_id(entry.mapped());
+  response.set_message(result.message);
+  if (result.outcome == RequestOutcome::kSaved) {
+    // The participant's update precedes the response.
+    report_changes();
+  } else if (result.error == ErrorCode::kPermissionDenied) {
+    response.set_reason(lk::RequestResponse::NOT_ALLOWED);
+  } else if (result.outcome == RequestOutcome::kRefused &&
+             result.error != ErrorCode::kDirectoryUnavailable) {
+    response.set_reason(lk::RequestResponse::LIMIT_EXCEEDED);
+  } else {
+    response.set_reason(lk::RequestResponse::UNCLASSIFIED_ERROR);
+  }
+  send_response(&lk::SignalResponse::mutable_request_response, std::move(response));
 }
 
 void LiveKitSignaling::handle_permission(const lk::SubscriptionPermission& request) {

@@ -71,9 +71,9 @@ size_t PendingWebSocket::get_queued_size() const {
 void PendingWebSocket::close() {
   std::unique_lock lock(mutex_);
   is_closed_ = true;
-  std::optional<http::HttpResponse> response = map_refusal_(close_reason_);
+  std::optional<http::HttpResponse> response =
+      map_refusal_(close_reason_, respond_ && early_messages_.empty());
   if (websocket_) return websocket_->close();
-  if (!respond_ || !early_messages_.empty()) response.reset();
   const http::UpgradeResponder respond = response ? std::exchange(respond_, nullptr) : nullptr;
   lock.unlock();
   if (!response) return request_upgrade();

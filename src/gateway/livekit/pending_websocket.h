@@ -11,8 +11,9 @@ namespace listcast::gateway {
 class PendingWebSocket final : public http::WebSocket,
                                public std::enable_shared_from_this<PendingWebSocket> {
  public:
-  // Gets the reason at each close. Its result, if any, replaces an upgrade that is still pending.
-  using RefusalMapper = std::function<std::optional<http::HttpResponse>(const std::string& reason)>;
+  // Gets the reason at each close. If `is_pending`, it can return what replaces the upgrade.
+  using RefusalMapper =
+      std::function<std::optional<http::HttpResponse>(const std::string& reason, bool is_pending)>;
 
   PendingWebSocket(http::UpgradeResponder respond, RefusalMapper map_refusal,
                    size_t max_message_size)

@@ -162,9 +162,9 @@ void LiveKitPublications::bind_sections(const std::vector<webrtc::MediaSection>&
       if (std::ranges::count(tracks_, section.mid, &Track::mid) > 0) continue;
       const auto track = std::ranges::find_if(tracks_, [&](const Track& candidate) {
         return candidate.mid.empty() && can_send(section, candidate.info) &&
-               (needs_same_id ? candidate.cid == section.track_id
-                              : section.track_id.starts_with('{') ||
-                                    retired_ids_.contains(candidate.cid));
+               (needs_same_id
+                    ? candidate.cid == section.track_id
+                    : section.track_id.starts_with('{') || retired_ids_.contains(candidate.cid));
       });
       if (track == tracks_.end()) continue;
       track->mid = section.mid;

@@ -192,7 +192,8 @@ class LiveKitTest : public GatewayFixture {
   std::vector<std::string> list_track_sids(const std::string& identity) {
     const Client observer = connect_client({create_token("observer")});
     std::vector<std::string> sids;
-    for (const lk::SignalResponse& response : observer.take_responses(lk::SignalResponse::kUpdate)) {
+    for (const lk::SignalResponse& response :
+         observer.take_responses(lk::SignalResponse::kUpdate)) {
       for (const lk::ParticipantInfo& info : response.update().participants()) {
         if (info.identity() != identity) continue;
         sids.clear();
@@ -355,10 +356,31 @@ TEST_P(LiveKitTest, RecordThatPrecedesATrackDoesNotUnpublishIt) {
   EXPECT_THAT(track_counts, ::testing::AllOf(Not(IsEmpty()), ::testing::Each(2)));
 }
 
+TEST_P(LiveKitTest, RecordThatPrecedesALeaveDoesNotRevertIt) {
+  testing::MemoryBrowser& browser = add_browser(1);
+  const Client first = connect_client({create_token("ann")});
+  connect_transport(add_transport(), negotiate_sections(first, 1).sdp());
+  const std::string first_record = first.take_token().record;
+  browser.session.leave_call(now());
+  run_for(1s);
+  livekit::AccessToken token = first.take_token();
+  token.record = first_record;
+  const Client second = connect_client(token, true);
+  second.send_offer(1);
+  run_for(4s);
+  for (const lk::SignalResponse& response : second.take_responses(lk::SignalResponse::kUpdate)) {
+    for (const lk::ParticipantInfo& info : response.update().participants())
+      EXPECT_EQ(info.state() == lk::ParticipantInfo::ACTIVE, info.identity() == "ann");
+  }
+  const auto room_updates = second.take_responses(lk::SignalResponse::kRoomUpdate);
+  ASSERT_THAT(room_updates, SizeIs(1));
+  EXPECT_EQ(room_updates[0].room_update().room().num_participants(), 1);
+}
+
 // The Rust SDK would take it for one that has left.
 TEST_P(LiveKitTest, ResumptionReportsASilentMemberAtOnce) {
   client::Participant& silent = add_participant(0);
-  silent.core.join(now(), create_token("silent"));
+  silent.core.join(now());
   const Client first = connect_client({create_token("ann")});
   connect_transport(add_transport(), negotiate_sections(first, 1).sdp());
   silent.port.is_stopped = true;

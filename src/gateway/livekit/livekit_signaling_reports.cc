@@ -1,0 +1,139 @@
+// What a LiveKitSignaling tells its client about the call, and the gateway about its client.
+#include "gateway/livekit/livekit_signaling.h"
+#include "livekit/descriptions.h"
+#include "livekit/identifiers.h"
+
+namespace listcast::gateway {
+
+void LiveKitSignaling::handle_content(const ParticipantsEvent& event) {
+  view_.set_participants(event);
+  std::erase_if(received_sequences_, [&](const auto& entry) {
+    return std::ranges::count(event.participants, entry.first,
+                              &ParticipantDescription::member_id) == 0;
+  });
+  if (state_ == State::kJoining) start_session(*find_roster());
+  report_changes();
+}
+
+void LiveKitSignaling::report_changes() {
+  const membership::Roster* roster = find_roster();
+  if (state_ != State::kJoined || roster == nullptr) return;
+  const bool is_current = view_.is_current(*roster);
+  if (const membership::Member* member = roster->find_member(MemberId{member_id_});
+      member != nullptr && is_current) {
+    enforce_moderation(*member);
+  }
+  lk::ParticipantUpdate update = view_.take_changes(*roster, member_id_, describe_own_tracks());
+  if (view_.take_knowledge_change()) refresh_token();
+  if (!update.participants().empty())
+    send_response(&lk::SignalResponse::mutable_update, std::move(update));
+  lk::RoomUpdate room_update;
+  *room_update.mutable_room() = livekit::describe_room(*roster);
+  if (is_current &&
+      std::exchange(reported_room_, room_update.room().SerializeAsString()) != reported_room_)
+    send_response(&lk::SignalResponse::mutable_room_update, std::move(room_update));
+  subscriptions_.set_tracks(view_.get_tracks());
+  if (auto requirement =
+          pending_offer_ || awaits_sync_state_ ? std::nullopt : subscriptions_.take_requirement())
+    request_sections(std::move(*requirement));
+  submit_state();
+}
+
+// The gateway and the receivers enforce these anyway. The client only learns of them here.
+void LiveKitSignaling::enforce_moderation(const membership::Member& member) {
+  const auto request_mute = [&](const LiveKitPublications::Track& track, bool is_muted) {
+    lk::MuteTrackRequest request;
+    request.set_sid(track.info.sid());
+    request.set_muted(is_muted);
+    send_response(&lk::SignalResponse::mutable_mute, std::move(request));
+  };
+  // Only the user may unmute a track, but rtc-node has neither a user nor a call for that.
+  const SourceMask unmuted_sources = join_request_.client_info().sdk() == lk::ClientInfo::NODE
+                                         ? token_.state.muted_sources() & ~member.muted_sources
+                                         : 0;
+  if (!awaits_sync_state_) token_.state.set_muted_sources(member.muted_sources);
+  for (const LiveKitPublications::Track& track : std::list(publications_.list_tracks())) {
+    if ((unmuted_sources & track.get_source_mask()) != 0) request_mute(track, false);
+    if (!track.is_allowed_by(member.grants)) {
+      publications_.remove_track(track.info.sid());
+      lk::TrackUnpublishedResponse response;
+      response.set_track_sid(track.info.sid());
+      send_response(&lk::SignalResponse::mutable_track_unpublished, std::move(response));
+    } else if ((member.muted_sources & track.get_source_mask()) == 0 || track.info.muted()) {
+      mute_requested_sids_.erase(track.info.sid());
+    } else if (track.is_started && mute_requested_sids_.insert(track.info.sid()).second) {
+      request_mute(track, true);
+    }
+  }
+}
+
+void LiveKitSignaling::submit_state() {
+  // Until the client has described its tracks again, what the core has inherited holds.
+  if (awaits_sync_state_) return;
+  StateRequest state{.roster_version = find_roster()->version};
+  for (const LiveKitPublications::Track& track : publications_.list_tracks()) {
+    if (track.info.muted() || restricts_subscribers_) state.muted_labels.insert(track.label);
+  }
+  for (const ParticipantDescription& participant : view_.list_participants()) {
+    state.members[participant.member_id] = {
+        subscriptions_.get_video_preference(participant.member_id),
+        received_sequences_[participant.member_id]};
+  }
+  state.details = encode_details(describe_own_tracks());
+  add_request(std::move(state));
+}
+
+lk::ParticipantInfo LiveKitSignaling::describe_own_tracks() const {
+  lk::ParticipantInfo info;
+  info.set_client_protocol(join_request_.client_info().client_protocol());
+  for (const LiveKitPublications::Track& track : publications_.list_tracks())
+    *info.add_tracks() = track.info;
+  return info;
+}
+
+void LiveKitSignaling::handle_content(const SpeakersEvent& event) {
+  lk::SpeakersChanged changes = view_.take_speaker_changes(event);
+  if (state_ == State::kJoined && !changes.speakers().empty())
+    send_response(&lk::SignalResponse::mutable_speakers_changed, std::move(changes));
+}
+
+void LiveKitSignaling::handle_content(const QualityEvent& event) {
+  if (state_ == State::kJoined)
+    send_response(&lk::SignalResponse::mutable_connection_quality, describe_quality(event));
+}
+
+void LiveKitSignaling::handle_content(const LayerDemandEvent& event) {
+  for (const PublicationDemand& demand : event.publications)
+    send_layer_demand(livekit::format_track_sid(member_id_, demand.label), demand.needed_layers);
+}
+
+void LiveKitSignaling::send_layer_demand(const std::string& sid,
+                                         const std::vector<bool>& needed_layers) {
+  const auto& tracks = publications_.list_tracks();
+  const auto track =
+      std::ranges::find(tracks, sid, [](const auto& entry) { return entry.info.sid(); });
+  if (track == tracks.end() || track->info.type() != lk::VIDEO || needed_layers.empty()) return;
+  lk::SubscribedQualityUpdate update;
+  update.set_track_sid(sid);
+  // SDKs differ in the quality that they give to the highest of fewer than three layers.
+  for (const lk::VideoQuality quality : {lk::LOW, lk::MEDIUM, lk::HIGH}) {
+    lk::SubscribedQuality& entry = *update.add_subscribed_qualities();
+    entry.set_quality(quality);
+    entry.set_enabled(needed_layers[std::min<size_t>(quality, needed_layers.size() - 1)]);
+  }
+  lk::SubscribedCodec& codec = *update.add_subscribed_codecs();
+  const std::string& mime_type = track->info.mime_type();
+  codec.set_codec(mime_type.substr(mime_type.find('/') + 1));
+  *codec.mutable_qualities() = update.subscribed_qualities();
+  send_response(&lk::SignalResponse::mutable_subscribed_quality_update, std::move(update));
+}
+
+void LiveKitSignaling::handle_content(const MessagesEvent& event) {
+  for (const IncomingMessage& message : event.messages) {
+    data_->deliver_text(now_, get_owner().get_wall_time(), message);
+    received_sequences_[message.member_id] = message.sequence;
+  }
+  submit_state();
+}
+
+}  // namespace listcast::gateway

@@ -1,0 +1,128 @@
+// How a LiveKitSignaling moves its client: refreshed tokens, and continued transports.
+#include "gateway/livekit/livekit_signaling.h"
+#include "gateway/media_connection.h"
+
+namespace listcast::gateway {
+namespace {
+
+// An idle client is silent for up to 6 s, so it gets SCTP heartbeats.
+constexpr Duration kMinProbedSilence = 1500ms;
+constexpr Duration kPathCheckInterval = 250ms;
+constexpr Duration kPathTimeout = 4s;
+// The first with LeaveRequest.action.
+constexpr int kLeaveActionProtocolVersion = 13;
+// Three layers with their retransmissions, of each track.
+constexpr int kMaxStreamNameCount = 2 * kMaxTracksPerMember;
+
+}  // namespace
+
+void LiveKitSignaling::resume_membership() {
+  state_ = State::kJoining;
+  add_request(ResumeRequest{token_.record, static_cast<uint16_t>(token_.state.use_count())});
+}
+
+std::vector<ConnectionRole> LiveKitSignaling::list_roles() const {
+  if (has_two_connections_) return {ConnectionRole::kMain, ConnectionRole::kUplink};
+  return {ConnectionRole::kMain};
+}
+
+bool LiveKitSignaling::continue_transports() {
+  return std::ranges::all_of(list_roles(), [&](ConnectionRole role) {
+    const livekit::state::Transport& saved = (*token_.state.mutable_transports())[to_integer(role)];
+    return get_owner().get_media_connection(role).continue_transport(
+        {saved.sealed_keys(),
+         saved.record_sequence(),
+         static_cast<uint16_t>(saved.transport_sequence()),
+         {saved.rollover_counts().begin(), saved.rollover_counts().end()}});
+  });
+}
+
+void LiveKitSignaling::handle_sync_state(const lk::SyncState& state) {
+  if (!std::exchange(awaits_sync_state_, false)) return;
+  if (!has_two_connections_) previous_answer_ = state.answer().sdp();
+  publications_.restore_tracks(now_, state);
+  // This gateway starts with all layers, and the earlier one may have paused some.
+  for (const LiveKitPublications::Track& track : publications_.list_tracks())
+    send_layer_demand(track.info.sid(), {true});
+  subscriptions_.restore_subscriptions(state);
+  data_->restore_channels(state);
+  handle_early_offer();
+}
+
+// An SDK notices that only when ICE fails, which can take 30 s.
+bool LiveKitSignaling::has_failed_path() {
+  if (now_ < path_check_time_) return false;
+  path_check_time_ = now_ + kPathCheckInterval;
+  return std::ranges::any_of(list_roles(), [&](ConnectionRole role) {
+    const Duration silence =
+        now_ - get_owner().get_media_connection(role).get_ice_session().get_receive_time();
+    return silence >= kMinProbedSilence && data_->send_heartbeat(role) && silence >= kPathTimeout;
+  });
+}
+
+void LiveKitSignaling::request_resumption() {
+  migration_time_ = path_check_time_ = kNever;
+  data_->stop_acknowledgements();
+  refresh_token();
+  // Android's SDK, and any older one, resumes only when its WebSocket closes.
+  const lk::ClientInfo& client = join_request_.client_info();
+  if (client.sdk() == lk::ClientInfo::ANDROID ||
+      (has_two_connections_ && client.protocol() < kLeaveActionProtocolVersion)) {
+    return close_session();
+  }
+  // Media continues until the client has closed this WebSocket.
+  send_leave_request(lk::LeaveRequest::RESUME, lk::MIGRATION);
+}
+
+void LiveKitSignaling::record_stream_names() {
+  const auto names = get_owner()
+                         .get_media_connection(ConnectionRole::kUplink)
+                         .get_peer_connection()
+                         .list_simulcast_streams();
+  if (names == stream_names_) return;
+  stream_names_ = names;
+  token_.state.clear_stream_names();
+  for (const webrtc::SimulcastStream& name : names) {
+    if (token_.state.stream_names_size() == kMaxStreamNameCount) break;
+    livekit::state::StreamName& entry = *token_.state.add_stream_names();
+    entry.set_ssrc(name.ssrc);
+    entry.set_mid(name.mid);
+    entry.set_rid(name.rid);
+  }
+  refresh_token();
+}
+
+void LiveKitSignaling::handle_content(const ResumptionEvent& event) {
+  token_.record = event.record;
+  token_.state.clear_use_count();
+  refresh_token();
+}
+
+void LiveKitSignaling::refresh_token() {
+  const bool has_response =
+      state_ == State::kJoined || (state_ == State::kJoining && join_request_.reconnect());
+  if (!has_response || token_.record.empty()) return;
+  *token_.state.mutable_data() = data_->describe_state();
+  const auto& [roster_version, track_hashes] = view_.get_knowledge();
+  token_.state.set_roster_version(roster_version);
+  *token_.state.mutable_track_hashes() = {track_hashes.begin(), track_hashes.end()};
+  for (const ConnectionRole role : list_roles()) {
+    const auto handover = get_owner().get_media_connection(role).export_transport();
+    if (!handover) continue;
+    livekit::state::Transport& saved = (*token_.state.mutable_transports())[to_integer(role)];
+    saved.set_sealed_keys(handover->sealed_keys);
+    saved.set_record_sequence(handover->record_sequence);
+    saved.set_transport_sequence(handover->transport_sequence);
+    *saved.mutable_rollover_counts() = {handover->rollover_counts.begin(),
+                                        handover->rollover_counts.end()};
+  }
+  send_token(token_);
+}
+
+void LiveKitSignaling::send_token(const livekit::AccessToken& token) {
+  lk::SignalResponse response;
+  response.set_refresh_token(livekit::format_access_token(token));
+  get_websocket().send_binary(response.SerializeAsString());
+}
+
+}  // namespace listcast::gateway
