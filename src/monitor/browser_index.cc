@@ -25,13 +25,7 @@ void BrowserIndex::add_connections(const std::string& gateway, double process_id
                                    const json& connections) {
   const std::lock_guard lock(mutex_);
   const auto [process, is_first] = process_ids_.try_emplace(gateway, process_id);
-  if (std::exchange(process->second, process_id) != process_id) {
-    for (auto& [member, entries] : connections_) {
-      for (Connection& entry : entries) {
-        if (entry.gateway == gateway && !entry.ended_at) entry.ended_at = now;
-      }
-    }
-  }
+  if (std::exchange(process->second, process_id) != process_id) end_connections(gateway, now);
   for (const json& connection : connections) {
     auto& member =
         *connections_.try_emplace({connection.at("call_id"), connection.at("member")}).first;
@@ -55,6 +49,20 @@ void BrowserIndex::add_connections(const std::string& gateway, double process_id
     }
   }
   if (now >= next_removal_at_) remove_old_connections(now);
+}
+
+void BrowserIndex::remove_gateway(const std::string& gateway, double now) {
+  const std::lock_guard lock(mutex_);
+  process_ids_.erase(gateway);
+  end_connections(gateway, now);
+}
+
+void BrowserIndex::end_connections(const std::string& gateway, double now) {
+  for (auto* member : gateway_members_[gateway]) {
+    for (Connection& entry : member->second) {
+      if (entry.gateway == gateway && !entry.ended_at) entry.ended_at = now;
+    }
+  }
 }
 
 void BrowserIndex::remove_old_connections(double now) {

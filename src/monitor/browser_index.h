@@ -19,6 +19,8 @@ class BrowserIndex {
   // `process_id` changes when the gateway restarts.
   void add_connections(const std::string& gateway, double process_id, double now,
                        const nlohmann::json& connections);
+  // For a gateway that has left the cluster file, and reports no further end of a connection.
+  void remove_gateway(const std::string& gateway, double now);
   // Returns the gateway of the member that `hop` names at `time`. Nothing for any other hop.
   std::optional<std::string> find_gateway(const nlohmann::json& hop, double time) const;
   // Returns the ids of the calls in which a browser left `gateway` for another at about `time`.
@@ -34,12 +36,13 @@ class BrowserIndex {
   // By call id and member, in the order of started_at.
   using Connections = std::map<std::pair<std::string, uint32_t>, std::vector<Connection>>;
 
+  void end_connections(const std::string& gateway, double now);
   void remove_old_connections(double now);
 
   mutable std::mutex mutex_;
   Connections connections_;
   // By gateway: the entries of connections_ that name it, some more than once.
-  std::map<std::string, std::vector<const Connections::value_type*>> gateway_members_;
+  std::map<std::string, std::vector<Connections::value_type*>> gateway_members_;
   std::map<std::string, double> process_ids_;
   double next_removal_at_ = 0;
 };

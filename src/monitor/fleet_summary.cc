@@ -155,7 +155,7 @@ json list_relay_links(const Fleet& fleet, const std::string& relay_name) {
   });
 }
 
-json count_fleet_states(const Fleet& fleet, const json& verdicts) {
+json count_fleet_states(const Fleet& fleet, const VerdictList& verdicts) {
   const std::string fingerprint = cluster::compute_fingerprint(fleet.get_access().config);
   std::map<std::string, size_t> relay_counts;
   std::vector<std::string> stale_relays;
@@ -170,9 +170,8 @@ json count_fleet_states(const Fleet& fleet, const json& verdicts) {
   visit_links(fleet, [&](const Link& link) { ++link_counts[link.state]; });
   std::map<std::string, size_t> verdict_counts;
   size_t home_link_verdict_count = fleet.count_omitted_verdicts();
-  for (const json& verdict : verdicts) {
-    ++(verdict.at("hop").contains("member") ? home_link_verdict_count
-                                            : verdict_counts[verdict.at("kind")]);
+  for (const VerdictList::Row& verdict : verdicts.rows) {
+    ++(verdict.is_home_link ? home_link_verdict_count : verdict_counts[verdict.kind]);
   }
   return {{"relay_counts", relay_counts},
           {"stale_relays", stale_relays},
@@ -181,15 +180,16 @@ json count_fleet_states(const Fleet& fleet, const json& verdicts) {
           {"home_link_verdict_count", home_link_verdict_count}};
 }
 
-void write_fleet_metrics(const Fleet& fleet, const json& verdicts, admin::MetricsWriter& writer) {
+void write_fleet_metrics(const Fleet& fleet, const VerdictList& verdicts,
+                         admin::MetricsWriter& writer) {
   for (const cluster::RelayNode& relay : fleet.get_access().config.relays) {
     writer.add_gauge("listcast_monitor_relay_up", "0 if the relay failed two polls in a row.",
                      !fleet.get_poller(relay.name).get_report().is_unreachable,
                      {{"relay", relay.name}, {"site", relay.site}});
   }
   std::map<admin::Labels, size_t> counts = {{{{"kind", "loss"}, {"hop", "relay"}}, 0}};
-  for (const json& verdict : verdicts) {
-    ++counts[{{"kind", verdict.at("kind")}, {"hop", verdict.at("hop").at("type")}}];
+  for (const VerdictList::Row& verdict : verdicts.rows) {
+    ++counts[{{"kind", verdict.kind}, {"hop", verdict.hop_type}}];
   }
   for (const auto& [labels, count] : counts) {
     writer.add_gauge("listcast_monitor_verdicts", "Active verdicts of all relays.", count, labels);

@@ -3,6 +3,7 @@
 
 #include "admin/metrics_writer.h"
 #include "monitor/fleet.h"
+#include "monitor/verdict_list.h"
 
 namespace listcast::monitor {
 
@@ -18,9 +19,9 @@ nlohmann::json list_relay_links(const Fleet& fleet, const std::string& relay_nam
 
 // Counts relays and links by state, and verdicts by kind. Lists the relays that run on another
 // cluster file.
-nlohmann::json count_fleet_states(const Fleet& fleet, const nlohmann::json& verdicts);
+nlohmann::json count_fleet_states(const Fleet& fleet, const VerdictList& verdicts);
 
-void write_fleet_metrics(const Fleet& fleet, const nlohmann::json& verdicts,
+void write_fleet_metrics(const Fleet& fleet, const VerdictList& verdicts,
                          admin::MetricsWriter& writer);
 
 }  // namespace listcast::monitor

@@ -2,6 +2,7 @@
 
 #include <SQLiteCpp/SQLiteCpp.h>
 #include <SQLiteCpp/VariadicBind.h>
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
@@ -16,6 +17,7 @@
 #include "monitor/link_log.h"
 #include "monitor/member_names.h"
 #include "monitor/wall_clock.h"
+#include "telemetry/snapshot.h"
 
 namespace listcast::monitor {
 namespace {
@@ -84,13 +86,6 @@ uint64_t get_log_limit(const Retention& retention) {
   return std::min(kMaxLogSizeBytes, retention.max_size_bytes / 8);
 }
 
-template <typename... Values>
-void execute_statement(SQLite::Database& database, const char* sql, const Values&... values) {
-  SQLite::Statement statement(database, sql);
-  SQLite::bind(statement, values...);
-  statement.exec();
-}
-
 std::optional<CallNames> find_call(SQLite::Database& database, const std::string& call_id) {
   SQLite::Statement select(database,
                            "SELECT name, identities, ifnull(times, '[]') FROM calls "
@@ -119,12 +114,18 @@ void end_silence_at_departure(json& event, const NameFinder& find_names) {
   if (*left_at < event["started_at"].get<double>() + kToleranceSeconds) event = nullptr;
 }
 
-// Adds the calls that only other reports of the event listed.
-void complete_calls(SQLite::Database& database, int64_t event_id, json& calls) {
+// Adds the calls that only other reports of the event listed. A verdict can last for days, so they
+// are limited, apart from those named `call_name`.
+void complete_calls(SQLite::Database& database, int64_t event_id, const std::string& call_name,
+                    json& calls) {
   std::set<std::string> listed_ids;
   for (const json& call : calls) listed_ids.emplace(call.at("call_id"));
-  SQLite::Statement select(database, "SELECT call_id FROM event_calls WHERE event = ?");
-  select.bind(1, event_id);
+  SQLite::Statement select(
+      database,
+      "SELECT call_id FROM calls CROSS JOIN event_calls USING (call_id) WHERE name = ?2 AND event "
+      "= ?1 "
+      "UNION SELECT * FROM (SELECT call_id FROM event_calls WHERE event = ?1 LIMIT ?3)");
+  SQLite::bind(select, event_id, call_name, int64_t{telemetry::kMaxListedCallCount});
   while (select.executeStep()) {
     const std::string call_id = select.getColumn(0).getString();
     if (!listed_ids.contains(call_id)) calls.push_back({{"call_id", call_id}});
@@ -297,6 +298,20 @@ void History::copy_readable_rows(const std::filesystem::path& damaged_file) {
   transaction.commit();
 }
 
+SQLite::Statement& History::prepare_statement(const char* sql) {
+  std::unique_ptr<SQLite::Statement>& statement = statements_[sql];
+  if (statement == nullptr) statement = std::make_unique<SQLite::Statement>(*database_, sql);
+  return *statement;
+}
+
+template <typename... Values>
+int History::execute_statement(const char* sql, const Values&... values) {
+  SQLite::Statement& statement = prepare_statement(sql);
+  const absl::Cleanup reset = [&] { statement.tryReset(); };
+  SQLite::bind(statement, values...);
+  return statement.exec();
+}
+
 void History::record_events(const json& events) {
   if (events.empty()) return;
   const std::lock_guard lock(mutex_);
@@ -320,48 +335,48 @@ void History::record_event(json event) {
   const double loss_percent = event.value("loss_percent", 0.0);
   const json calls = event.at("calls");
 
-  SQLite::Statement select(*database_,
-                           "SELECT id, body FROM events WHERE key = ? AND last_seen_at >= ? "
-                           "AND started_at <= ? ORDER BY last_seen_at LIMIT 1");
+  SQLite::Statement& select = prepare_statement(
+      "SELECT id, body FROM events WHERE key = ? AND last_seen_at >= ? "
+      "AND started_at <= ? ORDER BY last_seen_at LIMIT 1");
+  const absl::Cleanup reset = [&] { select.tryReset(); };
   SQLite::bind(select, key, started_at - kEpisodeGapSeconds, last_seen_at + kEpisodeGapSeconds);
   const bool is_stored = select.executeStep();
   int64_t id = 0;
   if (is_stored) {
     id = select.getColumn(0).getInt64();
     merge_reports(json::parse(select.getColumn(1).getString()), event);
-    execute_statement(*database_,
-                      "UPDATE events SET started_at = min(started_at, ?2), "
-                      "last_seen_at = max(last_seen_at, ?3), loss_percent = max(loss_percent, ?4), "
-                      "body = ?5 WHERE id = ?1",
-                      id, started_at, last_seen_at, loss_percent, admin::serialize_json(event));
+    execute_statement(
+        "UPDATE events SET started_at = min(started_at, ?2), "
+        "last_seen_at = max(last_seen_at, ?3), loss_percent = max(loss_percent, ?4), "
+        "body = ?5 WHERE id = ?1",
+        id, started_at, last_seen_at, loss_percent, admin::serialize_json(event));
   } else {
-    execute_statement(*database_, "INSERT INTO events VALUES (NULL, ?, ?, ?, ?, ?)", key,
-                      started_at, last_seen_at, loss_percent, admin::serialize_json(event));
+    execute_statement("INSERT INTO events VALUES (NULL, ?, ?, ?, ?, ?)", key, started_at,
+                      last_seen_at, loss_percent, admin::serialize_json(event));
     id = database_->getLastInsertRowid();
   }
   if (is_refuted) {
-    execute_statement(*database_, "DELETE FROM event_calls WHERE event = ?", id);
+    execute_statement("DELETE FROM event_calls WHERE event = ?", id);
     // Unlike failed polls, such an outage was never observed.
-    execute_statement(*database_, "DELETE FROM events WHERE id = ? AND body ->> '$.error' = ?", id,
+    execute_statement("DELETE FROM events WHERE id = ? AND body ->> '$.error' = ?", id,
                       kInferredOutageError);
   }
   if (is_refuted && !has_nested_failure) {
     execute_statement(
-        *database_,
         "DELETE FROM events WHERE last_seen_at >= ?1 AND started_at BETWEEN ?1 AND ?2 "
         "AND body ->> '$.kind' = 'failover' AND body ->> '$.hop.relay' = ?3",
         started_at - kEpisodeGapSeconds, last_seen_at, event["hop"].value("relay", ""));
   }
   for (const json& call : calls) {
     const std::string call_id = call.at("call_id");
-    execute_statement(*database_,
-                      "INSERT OR IGNORE INTO event_calls SELECT id, ?2 FROM events WHERE id = ?1",
-                      id, call_id);
-    if (database_->getChanges() == 0) continue;
-    execute_statement(*database_,
-                      "INSERT OR IGNORE INTO unnamed_calls SELECT ?1, ?2 "
-                      "WHERE ?1 NOT IN (SELECT call_id FROM calls)",
-                      call_id, read_unix_seconds());
+    if (execute_statement(
+            "INSERT OR IGNORE INTO event_calls SELECT id, ?2 FROM events WHERE id = ?1", id,
+            call_id) == 0)
+      continue;
+    execute_statement(
+        "INSERT OR IGNORE INTO unnamed_calls SELECT ?1, ?2 "
+        "WHERE ?1 NOT IN (SELECT call_id FROM calls)",
+        call_id, read_unix_seconds());
   }
 }
 
@@ -373,15 +388,14 @@ void History::record_calls(const json& calls, double now) {
     const std::string call_id = call.at("call_id");
     CallNames names = parse_call_names(call);
     if (auto stored = find_call(*database_, call_id)) add_former_members(std::move(*stored), names);
-    execute_statement(*database_, "INSERT OR REPLACE INTO calls VALUES (?, ?, ?, ?)", call_id,
-                      names.name, admin::serialize_json(names.identities), now);
+    execute_statement("INSERT OR REPLACE INTO calls VALUES (?, ?, ?, ?)", call_id, names.name,
+                      admin::serialize_json(names.identities), now);
     if (!names.departure_times.empty()) {
-      execute_statement(*database_, "INSERT OR REPLACE INTO call_departures VALUES (?, ?)", call_id,
+      execute_statement("INSERT OR REPLACE INTO call_departures VALUES (?, ?)", call_id,
                         admin::serialize_json(names.departure_times));
     }
-    execute_statement(*database_, "INSERT OR REPLACE INTO call_names VALUES (?, ?)", names.name,
-                      now);
-    execute_statement(*database_, "DELETE FROM unnamed_calls WHERE call_id = ?", call_id);
+    execute_statement("INSERT OR REPLACE INTO call_names VALUES (?, ?)", names.name, now);
+    execute_statement("DELETE FROM unnamed_calls WHERE call_id = ?", call_id);
   }
   transaction.commit();
 }
@@ -389,21 +403,19 @@ void History::record_calls(const json& calls, double now) {
 void History::record_unknown_calls(const std::set<std::string>& call_ids) {
   if (call_ids.empty()) return;
   const std::lock_guard lock(mutex_);
-  execute_statement(*database_,
-                    "DELETE FROM unnamed_calls WHERE call_id IN (SELECT value FROM json_each(?))",
+  execute_statement("DELETE FROM unnamed_calls WHERE call_id IN (SELECT value FROM json_each(?))",
                     json(call_ids).dump());
 }
 
 void History::record_period(const Period& period) {
   const std::lock_guard lock(mutex_);
-  execute_statement(*database_, "INSERT OR REPLACE INTO recording_periods VALUES (?, ?)",
-                    period.start, period.end);
+  execute_statement("INSERT OR REPLACE INTO recording_periods VALUES (?, ?)", period.start,
+                    period.end);
 }
 
 void History::record_gap(const HistoryGap& gap) {
   const std::lock_guard lock(mutex_);
-  execute_statement(*database_, "INSERT INTO gaps VALUES (?, ?, ?)", gap.started_at, gap.ended_at,
-                    gap.reason);
+  execute_statement("INSERT INTO gaps VALUES (?, ?, ?)", gap.started_at, gap.ended_at, gap.reason);
 }
 
 void History::record_read_positions(const ReadPositions& positions) {
@@ -412,8 +424,7 @@ void History::record_read_positions(const ReadPositions& positions) {
   for (const auto& [node, read_at] : positions) {
     // A node that has not answered yet keeps its position.
     if (read_at <= 0) continue;
-    execute_statement(*database_, "INSERT OR REPLACE INTO read_positions VALUES (?, ?)", node,
-                      read_at);
+    execute_statement("INSERT OR REPLACE INTO read_positions VALUES (?, ?)", node, read_at);
   }
   // Writes a page even if no position has changed.
   database_->exec(fmt::format("PRAGMA user_version = {}", kSchemaVersion));
@@ -526,7 +537,7 @@ void History::select_events(const HistoryQuery& query, const HistoryCursor& curs
     event["last_seen_at"] = select.getColumn(2).getDouble();
     if (!query.keeps_active_field) event.erase("active");
     event.erase("recent");
-    complete_calls(*database_, position.event_id, event["calls"]);
+    complete_calls(*database_, position.event_id, query.call_name.value_or(""), event["calls"]);
     if (has_unknown_hop(event))
       name_hop_from_verdicts(list_concurrent_events(*database_, event), event);
     rows.emplace_back(position, std::move(event));
@@ -563,8 +574,9 @@ int History::delete_oldest_rows(const char* table, const char* key, double max_t
       table, key);
   for (int deleted_count = 0;; pause()) {
     const std::lock_guard lock(mutex_);
-    execute_statement(*database_, sql.c_str(), max_time,
-                      std::min(max_count - deleted_count, kRetentionStepRowCount));
+    SQLite::Statement statement(*database_, sql);
+    SQLite::bind(statement, max_time, std::min(max_count - deleted_count, kRetentionStepRowCount));
+    statement.exec();
     deleted_count += database_->getChanges();
     if (database_->getChanges() < kRetentionStepRowCount) return deleted_count;
   }
@@ -579,10 +591,10 @@ void History::delete_unreferenced_calls(double max_time, const std::function<voi
     SQLite::bind(select, start_time, max_time, kRetentionStepRowCount);
     const double end_time = select.executeStep() ? select.getColumn(0).getDouble() : max_time;
     select.reset();
-    execute_statement(*database_,
-                      "DELETE FROM calls WHERE updated_at >= ? AND updated_at < ? AND NOT EXISTS "
-                      "(SELECT 1 FROM event_calls WHERE event_calls.call_id = calls.call_id)",
-                      std::exchange(start_time, end_time), end_time);
+    execute_statement(
+        "DELETE FROM calls WHERE updated_at >= ? AND updated_at < ? AND NOT EXISTS "
+        "(SELECT 1 FROM event_calls WHERE event_calls.call_id = calls.call_id)",
+        std::exchange(start_time, end_time), end_time);
   }
 }
 
@@ -592,12 +604,12 @@ void History::apply_retention(double now, const std::function<void()>& pause) {
   for (const auto& [table, key] : tables)
     delete_oldest_rows(table, key, expiry_time, INT_MAX, pause);
   std::unique_lock lock(mutex_);
-  execute_statement(*database_, "DELETE FROM gaps WHERE ended_at < ?", expiry_time);
+  execute_statement("DELETE FROM gaps WHERE ended_at < ?", expiry_time);
   // The last expired period is the start of a gap.
-  execute_statement(*database_,
-                    "DELETE FROM recording_periods WHERE ended_at < "
-                    "(SELECT max(ended_at) FROM recording_periods WHERE ended_at < ?)",
-                    expiry_time);
+  execute_statement(
+      "DELETE FROM recording_periods WHERE ended_at < "
+      "(SELECT max(ended_at) FROM recording_periods WHERE ended_at < ?)",
+      expiry_time);
   database_->exec(
       "DELETE FROM unnamed_calls WHERE NOT EXISTS "
       "(SELECT 1 FROM event_calls WHERE event_calls.call_id = unnamed_calls.call_id)");

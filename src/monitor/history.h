@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -14,7 +15,8 @@
 
 namespace SQLite {
 class Database;
-}
+class Statement;
+}  // namespace SQLite
 
 namespace listcast::monitor {
 
@@ -125,6 +127,10 @@ class History {
   uint64_t get_size_bytes() const;
 
  private:
+  // Runs `sql`, a string literal, which is compiled only once. Returns the number of changed rows.
+  template <typename... Values>
+  int execute_statement(const char* sql, const Values&... values);
+  SQLite::Statement& prepare_statement(const char* sql);
   void record_event(nlohmann::json event);
   // Deletes up to `max_count` of the oldest rows from before `max_time`, and returns their count.
   int delete_oldest_rows(const char* table, const char* key, double max_time, int max_count,
@@ -138,6 +144,7 @@ class History {
   Retention retention_;
   mutable std::recursive_mutex mutex_;
   std::unique_ptr<SQLite::Database> database_;
+  std::map<const char*, std::unique_ptr<SQLite::Statement>> statements_;
 };
 
 }  // namespace listcast::monitor

@@ -40,25 +40,35 @@ bool match_silences(const std::deque<Silence>& silences, const Period& outage,
 
 void LinkLog::add_reporter(const std::string& reporter) {
   const std::lock_guard lock(mutex_);
-  Reporter& entry = reporters_[reporter];
-  if (!entry.read_at) entry.remaining_poll_count = kFailedPollLimit;
+  auto& [name, entry] = *reporters_.try_emplace(reporter).first;
+  if (entry.read_at) return;
+  entry.remaining_poll_count = kFailedPollLimit;
+  unread_reporters_[name] = &entry;
 }
 
 void LinkLog::remove_reporter(const std::string& reporter) {
   const std::lock_guard lock(mutex_);
+  unread_reporters_.erase(reporter);
+  absl::erase_if(witnesses_, [&](auto& entry) {
+    entry.second.erase(reporter);
+    return entry.second.empty();
+  });
   reporters_.erase(reporter);
 }
 
 void LinkLog::record_links(const std::string& reporter, const Period& uptime,
                            const std::vector<InboundLink>& links) {
   const std::lock_guard lock(mutex_);
-  Reporter& entry = reporters_[reporter];
-  std::map<std::string, Link> next_links;
+  auto& [name, entry] = *reporters_.try_emplace(reporter).first;
+  unread_reporters_.erase(name);
+  absl::flat_hash_map<std::string, Link> next_links;
   for (const InboundLink& link : links) {
     double observed_since = entry.read_at ? uptime.end : uptime.start;
     if (const auto known = entry.links.find(link.neighbor); known != entry.links.end()) {
       observed_since = std::clamp(known->second.observed_since, uptime.start,
                                   std::max(uptime.start, uptime.end));
+    } else {
+      witnesses_[link.neighbor][name] = &entry;
     }
     next_links[link.neighbor] = {observed_since, link.is_responsive};
   }
@@ -70,13 +80,15 @@ void LinkLog::record_links(const std::string& reporter, const Period& uptime,
 void LinkLog::record_failure(const std::string& reporter) {
   const std::lock_guard lock(mutex_);
   size_t& count = reporters_[reporter].remaining_poll_count;
-  if (count > 0) --count;
+  if (count > 0 && --count == 0) unread_reporters_.erase(reporter);
 }
 
 void LinkLog::record_silence(const std::string& reporter, const std::string& node,
                              const Period& silence, const std::vector<CallId>& calls) {
   const std::lock_guard lock(mutex_);
-  std::deque<Silence>& silences = reporters_[reporter].silences[node];
+  auto& [name, entry] = *reporters_.try_emplace(reporter).first;
+  std::deque<Silence>& silences = entry.silences[node];
+  if (silences.empty()) witnesses_[node][name] = &entry;
   for (Silence& known : silences) {
     if (std::abs(known.start - silence.start) > kToleranceSeconds) continue;
     known.end = std::max(known.end, silence.end);
@@ -106,13 +118,26 @@ bool LinkLog::has_drain(const std::string& node, const Period& period) const {
          });
 }
 
+const LinkLog::ReporterIndex& LinkLog::get_witnesses(const std::string& node) const {
+  static const ReporterIndex kNone;
+  const auto entry = witnesses_.find(node);
+  return entry == witnesses_.end() ? kNone : entry->second;
+}
+
 NeighborEvidence LinkLog::assess_outage(const std::string& node, const Period& outage) const {
   const double report_deadline =
       std::min(outage.start + kReconnectSeconds, outage.end + kToleranceSeconds);
   NeighborEvidence evidence;
   bool is_heard = false;
   const std::lock_guard lock(mutex_);
-  for (const auto& [name, reporter] : reporters_) {
+  const ReporterIndex& witnesses = get_witnesses(node);
+  if (std::ranges::any_of(unread_reporters_, [&](const auto& entry) {
+        return entry.first != node && !witnesses.contains(entry.first);
+      })) {
+    evidence.reachability = Reachability::kUndecided;
+  }
+  for (const auto& [name, witness] : witnesses) {
+    const Reporter& reporter = *witness;
     const auto link = reporter.links.find(node);
     std::optional<Period> uptime;
     if (reporter.read_at && link != reporter.links.end() && link->second.is_responsive) {
@@ -136,8 +161,8 @@ NeighborEvidence LinkLog::assess_outage(const std::string& node, const Period& o
 std::vector<Silence> LinkLog::list_silences(const std::string& node) const {
   std::vector<Silence> result;
   const std::lock_guard lock(mutex_);
-  for (const auto& [name, reporter] : reporters_) {
-    if (const auto silences = reporter.silences.find(node); silences != reporter.silences.end()) {
+  for (const auto& [name, reporter] : get_witnesses(node)) {
+    if (const auto silences = reporter->silences.find(node); silences != reporter->silences.end()) {
       std::ranges::copy(silences->second, std::back_inserter(result));
     }
   }
@@ -145,7 +170,7 @@ std::vector<Silence> LinkLog::list_silences(const std::string& node) const {
 }
 
 std::map<std::string, double> LinkLog::list_heard_nodes() const {
-  std::map<std::string, double> times;
+  absl::flat_hash_map<std::string, double> times;
   const std::lock_guard lock(mutex_);
   for (const auto& [name, reporter] : reporters_) {
     if (reporter.remaining_poll_count == 0) continue;
@@ -155,7 +180,7 @@ std::map<std::string, double> LinkLog::list_heard_nodes() const {
       time = std::max(time, reporter.read_at.value_or(0));
     }
   }
-  return times;
+  return {times.begin(), times.end()};
 }
 
 }  // namespace listcast::monitor

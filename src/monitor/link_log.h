@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
 #include <map>
 #include <mutex>
@@ -86,12 +88,20 @@ class LinkLog {
     std::optional<double> read_at;
     // The reporter counts as unreachable after this many further failed polls.
     size_t remaining_poll_count = 0;
-    std::map<std::string, Link> links;
-    std::map<std::string, std::deque<Silence>> silences;
+    absl::flat_hash_map<std::string, Link> links;
+    absl::flat_hash_map<std::string, std::deque<Silence>> silences;
   };
+  // It points into `reporters_`.
+  using ReporterIndex = std::map<std::string_view, const Reporter*>;
+
+  const ReporterIndex& get_witnesses(const std::string& node) const;
 
   mutable std::mutex mutex_;
   std::map<std::string, Reporter> reporters_;
+  // By node: the reporters that have had a link from it, or a silence of it.
+  absl::flat_hash_map<std::string, ReporterIndex> witnesses_;
+  // Those whose links are unknown, and that do not count as unreachable yet.
+  ReporterIndex unread_reporters_;
   std::map<std::string, std::deque<double>> drain_times_;
 };
 

@@ -27,6 +27,9 @@ constexpr uint64_t kMaxResultCount = 10'000;
 // A trace can hold a thread for several request timeouts.
 constexpr size_t kServerThreadCount = 8;
 constexpr Duration kCapacitySaveInterval = 1min;
+// See CachedValue. Commands wait 2 s for a response.
+constexpr Duration kSummaryTimeout = 500ms;
+constexpr Duration kMaxSummaryAge = 5s;
 
 const std::string& get_call_parameter(const HttpRequest& request) {
   const std::string& name = request.get_parameter("call");
@@ -67,6 +70,9 @@ Monitor::Monitor(const MonitorOptions& options, cluster::ClusterConfig config,
       nodes_(std::make_shared<NodePoller>(fleet_->get_access().config, keys, poll_interval_)),
       keys_fingerprint_(cluster::compute_fingerprint(keys, cluster::KeyRole::kMonitor)),
       capacity_file_(options.data_directory / "capacity.json"),
+      verdicts_([this] { return compute_verdicts(); }, kSummaryTimeout, kMaxSummaryAge),
+      health_([this] { return compute_health(); }, kSummaryTimeout, kMaxSummaryAge),
+      sites_([this] { return summarize_sites(*get_fleet()); }, kSummaryTimeout, kMaxSummaryAge),
       capacity_task_(poll_interval_, 2 * poll_interval_, [this] { sample_capacity(); }),
       store_task_(poll_interval_, poll_interval_, [this] { store_events(); }),
       resolve_task_(CallResolver::kInterval, CallResolver::kInterval, [this] { resolve_calls(); }),
@@ -120,7 +126,8 @@ void Monitor::add_routes() {
     });
   };
   add_route("/v1/status", std::bind_front(&Monitor::get_status, this));
-  add_route("/v1/verdicts", std::bind_front(&Monitor::list_verdicts, this));
+  server_.add_route(admin::Method::kGet, "/v1/verdicts",
+                    std::bind_front(&Monitor::list_verdicts, this));
   add_route("/v1/history", std::bind_front(&Monitor::list_history, this));
   add_route("/v1/relays/(.+)", std::bind_front(&Monitor::get_relay_status, this));
   add_route("/v1/gateways/(.+)", [this](const HttpRequest& request) {
@@ -128,8 +135,8 @@ void Monitor::add_routes() {
     const cluster::GatewayNode& gateway = get_gateway(*fleet, request.path_parameters.at(0));
     return fleet->get_access().make_gateway_client(gateway).get_json("/v1/status");
   });
-  add_route("/v1/sites", [this](const HttpRequest&) { return summarize_sites(*get_fleet()); });
-  add_route("/v1/health", std::bind_front(&Monitor::get_health, this));
+  add_route("/v1/sites", [this](const HttpRequest&) { return *sites_.get_value(); });
+  add_route("/v1/health", [this](const HttpRequest&) { return *health_.get_value(); });
   add_route("/v1/capacity", std::bind_front(&Monitor::get_capacity, this));
   add_route("/v1/links", [this](const HttpRequest& request) {
     const std::shared_ptr<Fleet> fleet = get_fleet();
@@ -166,15 +173,25 @@ json Monitor::get_status(const HttpRequest&) const {
           {"keys_fingerprint", keys_fingerprint_}};
 }
 
-json Monitor::list_active_verdicts(const Fleet& fleet) const {
-  json verdicts = fleet.list_verdicts();
+VerdictList Monitor::compute_verdicts() const {
+  const double time = read_unix_seconds();
+  const std::shared_ptr<Fleet> fleet = get_fleet();
+  json verdicts = fleet->list_verdicts();
   resolver_.erase_former_member_silences(verdicts);
-  return verdicts;
+  resolver_.add_names(verdicts);
+  const size_t omitted_count = fleet->count_omitted_verdicts();
+  return {std::vector<VerdictList::Row>(verdicts.begin(), verdicts.end()),
+          {{"time", time},
+           {"total_count", verdicts.size() + omitted_count},
+           {"omitted_count", omitted_count},
+           {"cluster_fingerprint", cluster::compute_fingerprint(fleet->get_access().config)},
+           {"polled_node_count", fleet->list_answer_periods().size()},
+           {"unread_node_count", fleet->list_unread_nodes(read_unix_seconds()).size()}}};
 }
 
-json Monitor::get_health(const HttpRequest&) const {
+json Monitor::compute_health() {
   const std::shared_ptr<Fleet> fleet = get_fleet();
-  json health = count_fleet_states(*fleet, list_active_verdicts(*fleet));
+  json health = count_fleet_states(*fleet, *verdicts_.get_value());
   health.update(get_nodes()->summarize_health(*fleet));
   health.update({{"cluster", fleet->get_access().config.name},
                  {"has_telemetry", fleet->get_access().config.relay.telemetry},
@@ -182,40 +199,15 @@ json Monitor::get_health(const HttpRequest&) const {
   return health;
 }
 
-json Monitor::list_verdicts(const HttpRequest& request) const {
-  const uint64_t limit = request.get_integer_parameter("limit", kMaxResultCount, kMaxResultCount);
-  const std::shared_ptr<Fleet> fleet = get_fleet();
-  json verdicts = list_active_verdicts(*fleet);
-  const size_t omitted_count = fleet->count_omitted_verdicts();
-  const size_t total_count = verdicts.size() + omitted_count;
-  auto& rows = verdicts.get_ref<json::array_t&>();
-  if (request.query.contains("gateway")) {
-    const json name = get_gateway(*fleet, request.get_parameter("gateway")).name;
-    std::erase_if(rows, [&](const json& verdict) {
-      return verdict.at("hop").value("gateway", json()) != name;
-    });
-  }
-  if (request.query.contains("relay")) {
-    const json name = get_relay(*fleet, request.get_parameter("relay")).name;
-    std::erase_if(rows, [&](const json& verdict) {
-      const json& hop = verdict.at("hop");
-      return hop.value("relay", json()) != name && hop.value("from", json()) != name &&
-             hop.value("to", json()) != name;
-    });
-  }
-  const size_t matching_count = rows.size();
-  const size_t offset = request.get_integer_parameter("offset", INT32_MAX, 0);
-  rows.erase(rows.begin(), rows.begin() + static_cast<ptrdiff_t>(std::min(offset, rows.size())));
-  rows.resize(std::min(rows.size(), limit));
-  resolver_.add_names(verdicts);
-  return {{"time", read_unix_seconds()},
-          {"total_count", total_count},
-          {"omitted_count", omitted_count},
-          {"matching_count", matching_count},
-          {"cluster_fingerprint", cluster::compute_fingerprint(fleet->get_access().config)},
-          {"polled_node_count", fleet->list_answer_periods().size()},
-          {"unread_node_count", fleet->list_unread_nodes(read_unix_seconds()).size()},
-          {"verdicts", std::move(verdicts)}};
+admin::HttpResponse Monitor::list_verdicts(const HttpRequest& request) {
+  VerdictList::Query query{
+      .offset = request.get_integer_parameter("offset", INT32_MAX, 0),
+      .limit = request.get_integer_parameter("limit", kMaxResultCount, kMaxResultCount)};
+  if (request.query.contains("gateway"))
+    query.gateway = get_gateway(*get_fleet(), request.get_parameter("gateway")).name;
+  if (request.query.contains("relay"))
+    query.relay = get_relay(*get_fleet(), request.get_parameter("relay")).name;
+  return verdicts_.get_value()->format_page(query);
 }
 
 json Monitor::list_history(const HttpRequest& request) const {
@@ -289,9 +281,8 @@ json Monitor::get_relay_status(const HttpRequest& request) const {
   return fleet->get_access().make_client(relay.admin_address).get_json("/v1/status");
 }
 
-void Monitor::write_metrics(admin::MetricsWriter& writer) const {
-  const std::shared_ptr<Fleet> fleet = get_fleet();
-  write_fleet_metrics(*fleet, list_active_verdicts(*fleet), writer);
+void Monitor::write_metrics(admin::MetricsWriter& writer) {
+  write_fleet_metrics(*get_fleet(), *verdicts_.get_value(), writer);
   get_nodes()->write_metrics(*get_fleet(), writer);
   writer.add_counter("listcast_monitor_history_errors_total", "Failed writes to the history.",
                      history_.get_error_count());

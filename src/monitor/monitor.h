@@ -6,10 +6,12 @@
 #include "admin/periodic_task.h"
 #include "cluster/cluster_config.h"
 #include "cluster/cluster_keys.h"
+#include "monitor/cached_value.h"
 #include "monitor/call_resolver.h"
 #include "monitor/capacity_history.h"
 #include "monitor/directory_outage_log.h"
 #include "monitor/history_store.h"
+#include "monitor/verdict_list.h"
 
 namespace listcast::monitor {
 
@@ -43,15 +45,14 @@ class Monitor {
  private:
   void add_routes();
   nlohmann::json get_status(const admin::HttpRequest& request) const;
-  // What every table, count and metric shows.
-  nlohmann::json list_active_verdicts(const Fleet& fleet) const;
-  nlohmann::json get_health(const admin::HttpRequest& request) const;
-  nlohmann::json list_verdicts(const admin::HttpRequest& request) const;
+  VerdictList compute_verdicts() const;
+  nlohmann::json compute_health();
+  admin::HttpResponse list_verdicts(const admin::HttpRequest& request);
   nlohmann::json list_history(const admin::HttpRequest& request) const;
   // Throws admin::HttpError unless the history or the directory knows the call.
   void check_call_name(const std::string& name) const;
   nlohmann::json get_relay_status(const admin::HttpRequest& request) const;
-  void write_metrics(admin::MetricsWriter& writer) const;
+  void write_metrics(admin::MetricsWriter& writer);
   nlohmann::json get_capacity(const admin::HttpRequest& request) const;
   void sample_capacity();
   void store_events();
@@ -72,6 +73,9 @@ class Monitor {
   CapacityHistory capacity_history_;
   // Only sample_capacity uses it. Absent until the file is loaded.
   std::optional<TimePoint> capacity_save_time_;
+  CachedValue<VerdictList> verdicts_;
+  CachedValue<nlohmann::json> health_;
+  CachedValue<nlohmann::json> sites_;
   admin::PeriodicTask capacity_task_;
   admin::PeriodicTask store_task_;
   admin::PeriodicTask resolve_task_;

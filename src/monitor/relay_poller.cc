@@ -70,6 +70,7 @@ void RelayPoller::record_removal(std::span<const admin::AdminClient> witnesses) 
     if (!report.is_unreachable && report.last_answer_at == last_answer_at) poll_relay();
   }
   shared_->links.remove_reporter(name_);
+  if (is_gateway_) shared_->browsers.remove_gateway(name_, read_unix_seconds());
   // Its neighbors close their links now, so they cannot tell a crash from a filtered admin port.
   const std::optional<SocketAddress> address = get_settings().udp_address;
   const bool is_running = get_report().is_unreachable && address &&

@@ -16,6 +16,8 @@ constexpr double kStreamLossRatio = 0.005;
 constexpr int64_t kFirstSampleSeconds = 2;
 // A verdict survives one late sampling round.
 constexpr Duration kVerdictTimeout = 1200ms;
+// A verdict that has lasted this long lists a call at most this long after it has left the node.
+constexpr Duration kCallListInterval = 1min;
 
 DropReason get_overflow_reason(const Hop& hop) {
   return hop.is_client() ? DropReason::kClientSocketOverflow : DropReason::kPeerSocketOverflow;
@@ -355,6 +357,24 @@ void Attribution::finish_round(TimePoint now) {
   absl::erase_if(host_loss_meters_,
                  [&](const auto& entry) { return entry.second->get_sample_time() < now; });
   verdicts_.end_idle_episodes(now);
+  if (now >= split_time_ + kCallListInterval) split_off_former_calls(now);
+}
+
+// A monitor unites all reports of a verdict, so it needs each call only once. The list of an
+// `unreachable` verdict does not grow, and has only calls that have left.
+void Attribution::split_off_former_calls(TimePoint now) {
+  split_time_ = now;
+  verdicts_.split_episodes([&](Verdict& verdict) -> std::optional<VerdictDetail> {
+    if (verdict.key.kind == VerdictKind::kUnreachable || is_client_hop(verdict.key.hop.type) ||
+        now < verdict.period.start + kCallListInterval) {
+      return std::nullopt;
+    }
+    VerdictDetail former = verdict.detail;
+    absl::erase_if(former.calls, [&](CallId call) { return calls_.has_call(call); });
+    if (former.calls.empty()) return std::nullopt;
+    absl::erase_if(verdict.detail.calls, [&](CallId call) { return !calls_.has_call(call); });
+    return former;
+  });
 }
 
 void Attribution::judge_relay_loss(TimePoint now) {

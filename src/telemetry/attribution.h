@@ -170,6 +170,7 @@ class Attribution {
   // the silence is proven or `increment` has gaps in that direction. Otherwise returns null.
   VerdictDetail* evaluate_silence(TimePoint now, const Hop& peer, const LinkIncrement& increment,
                                   std::optional<Silence>& silence);
+  void split_off_former_calls(TimePoint now);
   void judge_relay_loss(TimePoint now);
   void judge_relay_delay(TimePoint now, Duration max_delay);
   void count_queue_drops(TimePoint now, const Hop& hop, bool is_responsive,
@@ -196,6 +197,7 @@ class Attribution {
   absl::flat_hash_map<Hop, std::unique_ptr<LinkMeter>> host_loss_meters_;
   absl::flat_hash_map<Hop, std::string> gateway_names_;
   EpisodeLog<VerdictKey, VerdictDetail> verdicts_;
+  TimePoint split_time_;
   RecentCalls calls_;
   RecentCalls dropped_calls_{kWindowSeconds * 1s};
   // The calls that were present at a drop in the kernel, whose loss settles later.

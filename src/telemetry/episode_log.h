@@ -1,7 +1,9 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "telemetry/types.h"
@@ -56,10 +58,18 @@ class EpisodeLog {
   void end_idle_episodes(TimePoint now) {
     std::erase_if(active_, [&](const auto& entry) {
       if (!is_idle(now, entry.second)) return false;
-      if (ended_.size() >= max_ended_count_) ended_.pop_front();
-      ended_.push_back(entry.second);
+      add_ended_episode(entry.second);
       return true;
     });
+  }
+
+  // `split` gets each active episode, and may return a part that it has removed from it. That part
+  // is listed like an ended episode.
+  void split_episodes(const std::function<std::optional<Detail>(Entry&)>& split) {
+    for (auto& [key, entry] : active_) {
+      if (std::optional<Detail> part = split(entry))
+        add_ended_episode({key, entry.period, entry.last_seen_time, false, std::move(*part)});
+    }
   }
 
   // Returns the active episodes, and the ended ones last seen at or after `since`.
@@ -78,7 +88,12 @@ class EpisodeLog {
 
  private:
   bool is_idle(TimePoint now, const Entry& entry) const {
-    return now - entry.last_seen_time > idle_timeout_;
+    return !entry.is_active || now - entry.last_seen_time > idle_timeout_;
+  }
+
+  void add_ended_episode(Entry entry) {
+    if (ended_.size() >= max_ended_count_) ended_.pop_front();
+    ended_.push_back(std::move(entry));
   }
 
   Duration idle_timeout_;

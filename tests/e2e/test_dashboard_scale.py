@@ -3,24 +3,19 @@
 docs/images/dashboard.png is its screenshot; see dashboard_page.py.
 """
 
-import contextlib
 import functools
 import json
-import multiprocessing
-import os
 import random
-import selectors
-import socket
 import time
 
 from dashboard_page import start_dashboard_browser
 from harness.local_cluster import wait_until
+from mock_relays import serve_mock_relays
 
 SITES = """frankfurt virginia london chicago stockholm oregon paris mumbai tokyo singapore dallas
     madrid warsaw toronto sao-paulo milan seoul sydney dubai johannesburg""".split()
 RELAYS_PER_SITE = 30
 DEAD_SITE = "warsaw"
-SERVER_PROCESS_COUNT = 4
 START_TIME = time.time()
 
 
@@ -88,37 +83,6 @@ def make_response(relay, request):
                        "events": verdicts})
 
 
-def answer_requests(relays, parent_id):
-    selector = selectors.DefaultSelector()
-    for relay in relays:
-        host, port = relay["admin_address"].split(":")
-        server = socket.create_server((host, int(port)))
-        # accept then returns only connections whose request has arrived.
-        server.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 30)
-        selector.register(server, selectors.EVENT_READ, relay)
-    while os.getppid() == parent_id:
-        for key, _ in selector.select(1):
-            with contextlib.suppress(OSError), key.fileobj.accept()[0] as connection:
-                body = make_response(key.data, connection.recv(65536))
-                connection.sendall(b"HTTP/1.1 200 OK\r\n\r\n" + body.encode())
-
-
-@contextlib.contextmanager
-def serve_mock_relays(relays):
-    """The monitor sends about 800 requests per second, so they get processes of their own."""
-    processes = [
-        multiprocessing.get_context("fork").Process(
-            target=answer_requests, args=(relays[index::SERVER_PROCESS_COUNT], os.getpid()))
-        for index in range(SERVER_PROCESS_COUNT)
-    ]
-    with contextlib.ExitStack() as stack:
-        for process in processes:
-            process.start()
-            stack.callback(process.join)
-            stack.callback(process.kill)
-        yield
-
-
 def test_overview_of_600_relays_fits_one_screen(make_cluster, tmp_path):
     cluster = make_cluster(site_count=len(SITES), relays_per_site=RELAYS_PER_SITE)
     text = cluster.cluster_file.read_text()
@@ -130,7 +94,8 @@ def test_overview_of_600_relays_fits_one_screen(make_cluster, tmp_path):
               for relay in cluster.read_nodes("relay").values() if relay["site"] != DEAD_SITE]
     real_nodes = ["monitor-0", *cluster.read_nodes("directory")]
 
-    with serve_mock_relays(relays), start_dashboard_browser("chromium", tmp_path) as page:
+    with (serve_mock_relays(relays, make_response),
+          start_dashboard_browser("chromium", tmp_path) as page):
         for name in real_nodes:
             cluster.start_node(name)
         cluster.wait_until_ready(*real_nodes)

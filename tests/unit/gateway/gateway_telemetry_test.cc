@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 namespace listcast::gateway {
 namespace {
 
@@ -82,6 +84,23 @@ TEST_F(GatewayTelemetryTest, OverloadCausesNoVerdictOnAHomeLink) {
 TEST_F(GatewayTelemetryTest, ShedVideoIsTheGatewaysLoss) {
   run_rounds(2, [&] { browser.overload_drop_count += 5; });
   EXPECT_THAT(list_verdicts(), ElementsAre(Pair(VerdictKind::kLoss, HopType::kRelay)));
+}
+
+TEST_F(GatewayTelemetryTest, LongVerdictListsRecentCallsAndHandsEveryEarlierOneToAMonitor) {
+  constexpr uint64_t kCallCount = telemetry::kMaxListedCallCount + 1000;
+  std::set<CallId> reported_calls;
+  for (uint64_t call = 1; call <= kCallCount; ++call) {
+    browser.member.call = CallId{call};
+    run_rounds(1, [&] { browser.overload_drop_count += 5; });
+    // The monitor is away for 100 s.
+    if (call % 200 != 0 && call != kCallCount) continue;
+    for (const telemetry::Verdict& verdict : telemetry.list_verdicts(now, now - 102s)) {
+      ASSERT_LT(verdict.detail.calls.size(), 300);
+      reported_calls.insert(verdict.detail.calls.begin(), verdict.detail.calls.end());
+    }
+    EXPECT_EQ(telemetry.list_verdicts(now).size(), 1);
+  }
+  EXPECT_EQ(reported_calls.size(), kCallCount);
 }
 
 TEST_F(GatewayTelemetryTest, GatewayThatLimitsVideoIsSlowAtAnyDelay) {

@@ -54,5 +54,14 @@ TEST(BrowserIndexTest, ForgetsAConnectionOnlyAfterItsEndOrItsGatewaysRestart) {
   }
 }
 
+TEST(BrowserIndexTest, ForgetsTheConnectionsOfARemovedGateway) {
+  BrowserIndex index;
+  index.add_connections("removed", 1, 100, make_connections(0, true));
+  index.remove_gateway("removed", 200);
+  EXPECT_EQ(index.find_gateway(make_uplink(1), 100), "removed");
+  index.add_connections("other", 1, 600, json::array());
+  EXPECT_EQ(index.find_gateway(make_uplink(1), 100), std::nullopt);
+}
+
 }  // namespace
 }  // namespace listcast::monitor

@@ -10,6 +10,7 @@
 #include "monitor/history_store.h"
 #include "monitor/recording_periods.h"
 #include "monitor/wall_clock.h"
+#include "telemetry/snapshot.h"
 
 namespace listcast::monitor {
 namespace {
@@ -103,6 +104,19 @@ TEST_F(HistoryTest, KeepsTheMostEvidenceAndTheCallsOfAllReports) {
   ASSERT_EQ(events.size(), 1);
   EXPECT_EQ(events[0]["loss_percent"], 5);
   EXPECT_EQ(events[0]["calls"], json({reports[0]["calls"][0], reports[1]["calls"][0]}));
+}
+
+TEST_F(HistoryTest, RowOfALongVerdictListsALimitedNumberOfCallsAndTheQueriedOne) {
+  History history(file, {});
+  json report = make_event(100, 110, 5);
+  for (size_t index = 0; index < 2 * telemetry::kMaxListedCallCount; ++index)
+    report["calls"].push_back({{"call_id", std::to_string(100'000 + index)}});
+  const std::string last_id = report["calls"].back()["call_id"];
+  history.record_events({report, make_event(100, 120, 6)});
+  history.record_calls(json::array({make_call(last_id, "last", 1, "ann")}), 120);
+  const json calls = history.list_events({.call_name = "last"}).at(0).at("calls");
+  EXPECT_EQ(calls.size(), telemetry::kMaxListedCallCount + 1);
+  EXPECT_EQ(calls.back().at("call_name"), "last");
 }
 
 TEST_F(HistoryTest, RemembersACallWithoutEventsForTheRetentionTime) {
