@@ -24,8 +24,6 @@ constexpr double kIdleWakeupBurstSize = 200;
 constexpr double kMaxSaturatedSleepRatio = 0.03;
 // A burst that a thread works off within the hold time makes it fall less far behind.
 constexpr Duration kMinLagGrowth = 8ms;
-// Bounds the demand that follows from one interval.
-constexpr int kMaxDemand = 16;
 
 io::PortSharing get_port_sharing(const relay::CoreGroup& group) {
   return group.get_core_count() == 0 ? io::PortSharing::kFirst : io::PortSharing::kAdditional;
@@ -228,14 +226,14 @@ std::optional<relay::Load> RelayThread::report_load(TimePoint now,
   const Duration cpu_time = io::read_thread_cpu_time();
   const double elapsed_seconds = to_seconds(now - report_time_);
   const Duration lag = get_lag(now);
-  const double handled_seconds =
-      std::max(elapsed_seconds - to_seconds(lag - report_lag_), elapsed_seconds / kMaxDemand);
   const ThreadLoad load{
       .utilization = std::min(to_seconds(cpu_time - report_cpu_time_) / elapsed_seconds, 1.0),
       .is_saturated = to_seconds(sleep_duration_) < kMaxSaturatedSleepRatio * elapsed_seconds,
       .is_behind = core_->is_overloaded(now),
       .demand = lag >= report_lag_ + kMinLagGrowth
-                    ? to_seconds(cpu_time - report_cpu_time_) / handled_seconds
+                    ? estimate_demand(cpu_time - report_cpu_time_,
+                                      now - unread_age_ - report_arrival_time_,
+                                      core_->get_work().compute_demand_ratio(report_work_))
                     : 0};
   // The threads that take slots inherit this.
   if (load.demand > 1) core_->start_holding();
@@ -249,6 +247,8 @@ std::optional<relay::Load> RelayThread::report_load(TimePoint now,
   report_cpu_time_ = cpu_time;
   report_time_ = now;
   report_lag_ = get_lag(now);
+  report_arrival_time_ = now - unread_age_;
+  report_work_ = core_->get_work();
   sleep_duration_ = 0ns;
   slot_work_ = {};
   return relay::Load{load.utilization, *relay_utilization, load.is_saturated,

@@ -114,6 +114,9 @@ class RelayThread {
   TimePoint report_time_;
   Duration report_cpu_time_{};  // At report_time_
   Duration report_lag_{};       // At report_time_
+  // The same: when the last datagram that had been read arrived, and the core's work.
+  TimePoint report_arrival_time_ = report_time_;
+  relay::WorkCounts report_work_;
   Duration unread_age_{};       // Of the last batch, if more were waiting
   Duration sleep_duration_{};   // Since report_time_
   SlotWork slot_work_{};        // Since report_time_

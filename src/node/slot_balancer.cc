@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 
 namespace listcast::node {
 namespace {
@@ -21,7 +20,16 @@ constexpr Duration kSmoothingTime = 400ms;
 // Less than any call with media.
 constexpr double kIdleSlotLoad = 0.0005;
 
+// Reading and decrypting a packet is this share of its whole cost (journal/relay-time.md).
+constexpr double kReadShare = 1.0 / 3;
+
 }  // namespace
+
+// The delay of a backlog is no measure, because it also grows while a thread waits for a CPU.
+double estimate_demand(Duration cpu_time, Duration arrival_span, double demand_ratio) {
+  return to_seconds(cpu_time) / (kReadShare + (1 - kReadShare) / demand_ratio) /
+         to_seconds(std::max<Duration>(arrival_span, 1ms));
+}
 
 std::vector<SlotMove> SlotBalancer::report_load(TimePoint now, size_t thread_index,
                                                 const ThreadLoad& load, const SlotWork& work) {
@@ -64,17 +72,28 @@ std::vector<SlotMove> SlotBalancer::report_load(TimePoint now, size_t thread_ind
   return moves;
 }
 
+// One short report overstates the heaviest slots and misses light ones, so every thread gets some
+// of each kind.
 std::vector<SlotMove> SlotBalancer::plan_split(size_t source) const {
   const std::vector<size_t> unused = list_unused_threads();
   const auto needed_count = static_cast<size_t>(std::ceil(threads_[source].load / kSplitLoad));
-  std::vector<SlotMove> moves;
-  relay::SlotSet moved;
-  for (size_t count = std::min(needed_count, unused.size() + 1); count > 1; --count) {
-    const relay::SlotSet slots = select_slots(source, 1.0 / static_cast<double>(count), moved);
-    if (slots.none()) continue;
-    moved |= slots;
-    moves.push_back({source, unused[moves.size()], slots});
+  // The first is what `source` keeps.
+  std::vector<SlotMove> moves{{source, source, {}}};
+  while (moves.size() < std::min(needed_count, unused.size() + 1))
+    moves.push_back({source, unused[moves.size() - 1], {}});
+  std::vector<double> loads(moves.size());
+  if (owners_[relay::kControlSlot] == source) loads[0] = slot_loads_[relay::kControlSlot];
+  size_t idle_count = 0;
+  for (const uint8_t slot : list_movable_slots(source)) {
+    const size_t index = slot_loads_[slot] >= kIdleSlotLoad
+                             ? std::ranges::min_element(loads) - loads.begin()
+                             : idle_count++ % moves.size();
+    if (slot_loads_[slot] < kIdleSlotLoad && loads[index] == 0) continue;
+    loads[index] += slot_loads_[slot];
+    moves[index].slots.set(slot);
   }
+  std::erase_if(moves,
+                [&](const SlotMove& move) { return move.target == source || move.slots.none(); });
   return moves;
 }
 
@@ -110,20 +129,21 @@ std::optional<SlotMove> SlotBalancer::plan_move(TimePoint now, size_t source) co
   return is_busy && !unused.empty() ? move_share(unused[0], 0.5) : std::nullopt;
 }
 
-// Idle slots move in the same proportion, so that later calls spread too.
-relay::SlotSet SlotBalancer::select_slots(size_t source, double share,
-                                          const relay::SlotSet& excluded) const {
-  std::array<uint8_t, relay::kSlotCount> order{};
-  std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(order, std::greater(), [&](uint8_t slot) { return slot_loads_[slot]; });
-  relay::SlotSet slots;
-  double remaining_load = 0;
+std::vector<uint8_t> SlotBalancer::list_movable_slots(size_t source) const {
+  std::vector<uint8_t> slots;
   for (size_t slot = 0; slot < relay::kSlotCount; ++slot) {
-    if (owners_[slot] == source && !excluded[slot]) remaining_load += share * slot_loads_[slot];
+    if (owners_[slot] == source && slot != relay::kControlSlot) slots.push_back(slot);
   }
+  std::ranges::stable_sort(slots, std::greater(), [&](uint8_t slot) { return slot_loads_[slot]; });
+  return slots;
+}
+
+// Idle slots move in the same proportion, so that later calls spread too.
+relay::SlotSet SlotBalancer::select_slots(size_t source, double share) const {
+  relay::SlotSet slots;
+  double remaining_load = share * threads_[source].load;
   double remaining_idle_count = 0;
-  for (const uint8_t slot : order) {
-    if (owners_[slot] != source || slot == relay::kControlSlot || excluded[slot]) continue;
+  for (const uint8_t slot : list_movable_slots(source)) {
     const double load = slot_loads_[slot];
     if (load >= kIdleSlotLoad) {
       // Overshooting by less than the remainder still narrows the difference.

@@ -19,13 +19,16 @@ struct ThreadLoad {
   bool is_saturated = false;
   // Its input waits for longer than a round, or it sheds video.
   bool is_behind = false;
-  // If its backlog has grown: its CPU time over the span of the arrivals that it has handled, which
-  // is the number of busy threads that would keep up. Otherwise 0.
+  // If its backlog has grown, the result of estimate_demand. Otherwise 0.
   double demand = 0;
 
   // Whether its demand may be much more than `utilization`.
   bool hides_demand() const { return is_saturated || is_behind; }
 };
+
+// Returns the number of busy threads that would keep up with what a thread has read. It has used
+// `cpu_time` to read the arrivals of `arrival_span`, and to forward one in `demand_ratio` of them.
+double estimate_demand(Duration cpu_time, Duration arrival_span, double demand_ratio);
 
 struct SlotMove {
   size_t source = 0;
@@ -84,9 +87,10 @@ class SlotBalancer {
   // Shares the slots of `source` with as many unused threads as its demand needs.
   std::vector<SlotMove> plan_split(size_t source) const;
   std::optional<SlotMove> plan_move(TimePoint now, size_t source) const;
-  // Selects slots of `source`, apart from `excluded`, that carry about `share` of their load.
-  relay::SlotSet select_slots(size_t source, double share,
-                              const relay::SlotSet& excluded = {}) const;
+  // The slots of `source` that may move, heaviest first.
+  std::vector<uint8_t> list_movable_slots(size_t source) const;
+  // Selects those that carry about `share` of its load.
+  relay::SlotSet select_slots(size_t source, double share) const;
 
   std::vector<ThreadState> threads_;
   size_t thread_limit_;

@@ -94,7 +94,7 @@ void RelayCore::forward_runs(TimePoint now) {
       call->prefetch_for_delivery(run.header.receivers, self_);
   }
   for (PacketRun& run : runs_) {
-    offered_work_ += run.count_work();
+    work_.offered += run.count_work();
     if (!run.is_sheddable() || now > run.arrival_time + kRecordLifetime ||
         (round_budget_.has_room() && scheduler_.can_bypass(run.header.get_rank()))) {
       forward_run(now, run);
@@ -106,7 +106,7 @@ void RelayCore::forward_runs(TimePoint now) {
 }
 
 void RelayCore::forward_run(TimePoint now, const PacketRun& run) {
-  forwarded_work_ += run.count_work();
+  work_.forwarded += run.count_work();
   const wire::MediaHeader& header = run.header;
   const bool has_expired = now > run.arrival_time + kRecordLifetime;
   if (header.is_probe) {

@@ -18,6 +18,18 @@ struct Backlog {
   Duration send_delay{};
 };
 
+// Packets times receivers, cumulative.
+struct WorkCounts {
+  // Returns the work that was offered since `earlier`, over the work that was forwarded.
+  double compute_demand_ratio(const WorkCounts& earlier) const {
+    return static_cast<double>(offered - earlier.offered + 1) /
+           static_cast<double>(forwarded - earlier.forwarded + 1);
+  }
+
+  uint64_t offered = 0;
+  uint64_t forwarded = 0;
+};
+
 // Fractions of the last 50 to 100 ms.
 struct Load {
   // The CPU time of the thread that runs the core.

@@ -22,9 +22,7 @@ void RelayCore::offer_calls(TimePoint now) {
   const double invalid_rate =
       static_cast<double>(invalid_count - std::exchange(offer_invalid_count_, invalid_count)) /
       to_seconds(elapsed);
-  const double demand_ratio = static_cast<double>(std::exchange(offered_work_, 0) + 1) /
-                              static_cast<double>(std::exchange(forwarded_work_, 0) + 1);
-  reported_work_ = 0;
+  const double demand_ratio = work_.compute_demand_ratio(std::exchange(offer_work_, work_));
   demand_ = utilization_ * demand_ratio;
   if (!scheduler_.is_shedding()) demand_before_shedding_ += (demand_ - demand_before_shedding_) / 4;
   const double load = load_table_->get_load(now);

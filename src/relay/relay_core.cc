@@ -79,7 +79,7 @@ void RelayCore::set_load(TimePoint now, const Load& load) {
       load.is_saturated ? 1 : std::max(load.thread_utilization, load.relay_utilization);
   utilization_ = std::max(utilization, std::midpoint(utilization, utilization_));
   load_table_->set_utilization(now, round_budget_.is_blocked() ? 1 : load.relay_utilization,
-                               offered_work_ - std::exchange(reported_work_, offered_work_),
+                               work_.offered - std::exchange(reported_work_, work_.offered),
                                scheduler_.is_shedding());
   if (load_table_->has_stalled(now)) {
     scheduler_.invalidate_cutoff();

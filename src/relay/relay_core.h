@@ -73,6 +73,7 @@ class RelayCore final : private MediaHandler {
   bool has_waiting_video() const;
   // How long the oldest video has waited for the thread.
   Duration get_video_delay(TimePoint now) const { return scheduler_.get_delay(now); }
+  const WorkCounts& get_work() const { return work_; }
   // The load has jumped, so batching must not wait for the smoothed utilization.
   void start_holding() { hold_policy_.start_holding(); }
   // Whether the thread is behind, or has just been.
@@ -182,10 +183,10 @@ class RelayCore final : private MediaHandler {
   double demand_before_shedding_ = 0;
   // Until then, a peer's silence may be due to this thread's late reads.
   TimePoint stall_end_;
-  // Packets times receivers, since the last round of offers.
-  uint64_t offered_work_ = 0;
-  uint64_t forwarded_work_ = 0;
-  // The part of offered_work_ that the load table has.
+  WorkCounts work_;
+  // At the last round of offers.
+  WorkCounts offer_work_;
+  // The offered work that the load table has.
   uint64_t reported_work_ = 0;
   TimePoint sample_time_;
   TimePoint last_media_time_ = TimePoint::min();

@@ -124,6 +124,28 @@ TEST_F(SlotBalancerTest, GivesAJumpTheThreadsThatItNeedsInOneReport) {
   }
 }
 
+// Within 20 ms, only some members of each call have sent a frame.
+TEST_F(SlotBalancerTest, SplitsAJumpEvenlyAfterOneShortReport) {
+  SlotWork work{};
+  for (size_t slot = 0; slot < demands.size(); ++slot) {
+    if (slot == relay::kControlSlot) continue;
+    demands[slot] = 2.9 / static_cast<double>(demands.size());
+    work[slot] = 100 * random.draw_below(5);
+  }
+  for (const SlotMove& move : balancer.report_load(now, 0, {1, true, true, 2.9}, work))
+    balancer.apply_move(now, move);
+  EXPECT_EQ(count_threads(), 4);
+  EXPECT_LT(get_max_demand(), 0.78);
+}
+
+TEST(EstimateDemandTest, IsTheCostOfTheArrivalsWhateverShareWasForwarded) {
+  // The arrivals of 30 ms need 90 ms, of which reading takes 30.
+  EXPECT_NEAR(estimate_demand(90ms, 30ms, 1), 3, 0.01);
+  EXPECT_NEAR(estimate_demand(45ms, 30ms, 4), 3, 0.01);
+  // A half busy thread has waited 100 ms for a CPU, and has then only read.
+  EXPECT_NEAR(estimate_demand(17ms, 100ms, 1000), 0.5, 0.02);
+}
+
 TEST_F(SlotBalancerTest, ThreadsThatWorkOffABacklogExchangeNoSlots) {
   SlotWork work;
   work.fill(100);
