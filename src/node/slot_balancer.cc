@@ -77,9 +77,12 @@ std::vector<SlotMove> SlotBalancer::report_load(TimePoint now, size_t thread_ind
 std::vector<SlotMove> SlotBalancer::plan_split(size_t source) const {
   const std::vector<size_t> unused = list_unused_threads();
   const auto needed_count = static_cast<size_t>(std::ceil(threads_[source].load / kSplitLoad));
+  // The jump probably reaches the other threads' slots too, which need the other unused threads.
+  const size_t fair_count = std::max<size_t>(
+      2, (thread_limit_ * threads_[source].slot_count + relay::kSlotCount / 2) / relay::kSlotCount);
   // The first is what `source` keeps.
   std::vector<SlotMove> moves{{source, source, {}}};
-  while (moves.size() < std::min(needed_count, unused.size() + 1))
+  while (moves.size() < std::min({needed_count, fair_count, unused.size() + 1}))
     moves.push_back({source, unused[moves.size() - 1], {}});
   std::vector<double> loads(moves.size());
   if (owners_[relay::kControlSlot] == source) loads[0] = slot_loads_[relay::kControlSlot];
@@ -121,8 +124,10 @@ std::optional<SlotMove> SlotBalancer::plan_move(TimePoint now, size_t source) co
     }
     const double difference = thread.load - other.load;
     const bool is_due = is_saturated || settled_time >= kSmoothingTime;
+    // The load of a thread that is behind says nothing about its room.
+    const bool has_room = !other.report.is_behind && other.report.demand == 0;
     if (is_busy && (unused.empty() || pair_load / 2 < kSplitLoad - kMinLoadDifference) && is_due &&
-        difference > kMinLoadDifference) {
+        has_room && difference > kMinLoadDifference) {
       if (const auto move = move_share(*target, difference / 2 / thread.load)) return move;
     }
   }

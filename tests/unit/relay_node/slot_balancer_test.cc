@@ -138,6 +138,36 @@ TEST_F(SlotBalancerTest, SplitsAJumpEvenlyAfterOneShortReport) {
   EXPECT_LT(get_max_demand(), 0.78);
 }
 
+TEST_F(SlotBalancerTest, SharesTheUnusedThreadsBetweenTwoThreadsThatJump) {
+  set_random_calls(1.1);
+  run_for(5s);
+  ASSERT_EQ(count_threads(), 2);
+  reports_demand = true;
+  for (double& demand : demands) demand *= 6.4 / 1.1;
+  SlotWork work{};
+  std::ranges::transform(demands, work.begin(), [](double demand) { return demand * 1e5; });
+  for (const size_t thread : {0, 1}) {
+    for (const SlotMove& move : balancer.report_load(now, thread, {1, true, true, 7}, work))
+      balancer.apply_move(now, move);
+  }
+  EXPECT_GE(count_threads(), kThreadCount - 1);
+  EXPECT_LT(get_max_demand(), 1.3);
+}
+
+// Page faults and locks make a thread sleep while it falls behind.
+TEST_F(SlotBalancerTest, MovesNoSlotsToAThreadThatIsBehind) {
+  balancer.set_thread_limit(2);
+  set_random_calls(1.1);
+  run_for(5s);
+  ASSERT_EQ(count_threads(), 2);
+  SlotWork work;
+  work.fill(100);
+  balancer.report_load(now, 1, {0.5, true, true, 2}, work);
+  EXPECT_TRUE(balancer.report_load(now, 0, {1, true, true, 2}, work).empty());
+  balancer.report_load(now += 50ms, 1, {0.5}, work);
+  EXPECT_EQ(balancer.report_load(now, 0, {1, true, true, 2}, work).size(), 1);
+}
+
 TEST(EstimateDemandTest, IsTheCostOfTheArrivalsWhateverShareWasForwarded) {
   // The arrivals of 30 ms need 90 ms, of which reading takes 30.
   EXPECT_NEAR(estimate_demand(90ms, 30ms, 1), 3, 0.01);
