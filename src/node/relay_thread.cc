@@ -171,7 +171,10 @@ bool RelayThread::exchange_datagrams() {
     unread_age_ = 0ns;
     return true;
   }
-  unread_age_ = std::max(inputs[0].age, inputs[1].age);
+  unread_age_ = 0ns;
+  for (const Input& input : inputs) {
+    if (!input.is_empty) unread_age_ = std::max(unread_age_, input.age);
+  }
   return false;
 }
 

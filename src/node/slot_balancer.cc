@@ -28,7 +28,7 @@ constexpr double kReadShare = 1.0 / 3;
 // The delay of a backlog is no measure, because it also grows while a thread waits for a CPU.
 double estimate_demand(Duration cpu_time, Duration arrival_span, double demand_ratio) {
   return to_seconds(cpu_time) / (kReadShare + (1 - kReadShare) / demand_ratio) /
-         to_seconds(std::max<Duration>(arrival_span, 1ms));
+         to_seconds(std::max(arrival_span, SlotBalancer::kSaturatedReportInterval / 2));
 }
 
 std::vector<SlotMove> SlotBalancer::report_load(TimePoint now, size_t thread_index,

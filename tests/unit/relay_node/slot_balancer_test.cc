@@ -139,10 +139,9 @@ TEST_F(SlotBalancerTest, SplitsAJumpEvenlyAfterOneShortReport) {
 }
 
 TEST_F(SlotBalancerTest, SharesTheUnusedThreadsBetweenTwoThreadsThatJump) {
-  set_random_calls(1.1);
+  demands.fill(1.1 / static_cast<double>(demands.size()));
   run_for(5s);
   ASSERT_EQ(count_threads(), 2);
-  reports_demand = true;
   for (double& demand : demands) demand *= 6.4 / 1.1;
   SlotWork work{};
   std::ranges::transform(demands, work.begin(), [](double demand) { return demand * 1e5; });
@@ -150,8 +149,8 @@ TEST_F(SlotBalancerTest, SharesTheUnusedThreadsBetweenTwoThreadsThatJump) {
     for (const SlotMove& move : balancer.report_load(now, thread, {1, true, true, 7}, work))
       balancer.apply_move(now, move);
   }
-  EXPECT_GE(count_threads(), kThreadCount - 1);
-  EXPECT_LT(get_max_demand(), 1.3);
+  EXPECT_EQ(count_threads(), kThreadCount);
+  EXPECT_LT(get_max_demand(), 1);
 }
 
 // Page faults and locks make a thread sleep while it falls behind.
