@@ -98,6 +98,21 @@ std::string GatewayList::select_standby_url(TimePoint now,
   return urls.at(0);
 }
 
+std::string GatewayList::find_better_standby_url(TimePoint now, const std::string& active_url,
+                                                 const std::string& standby_url) const {
+  const GatewayEntry active = get_entry(active_url);
+  const auto rank_kind = [&](const GatewayEntry& entry) {
+    if (std::ranges::count(standby_sites_, entry.site) > 0) return 0;
+    return entry.site != active.site ? 3 : entry.get_machine_key() != active.get_machine_key() ? 1 : 2;
+  };
+  const int standby_rank = rank_kind(get_entry(standby_url));
+  if (standby_rank == 0) return {};
+  for (const GatewayEntry& entry : rank_entries(now)) {
+    if (entry.url != active_url && rank_kind(entry) < standby_rank) return entry.url;
+  }
+  return {};
+}
+
 std::vector<std::string> GatewayList::list_home_urls(TimePoint now, const std::string& url) const {
   const GatewayEntry home = get_entry(url);
   for (const GatewayEntry& entry : rank_entries(now)) {

@@ -38,6 +38,10 @@ class GatewayList {
   // Returns the best of `urls` in the first standby site without a recent failure, or else the
   // first of `urls`.
   std::string select_standby_url(TimePoint now, const std::vector<std::string>& urls) const;
+  // Returns the best gateway of a better kind than `standby_url`, or "". The kinds are a standby
+  // site, another machine of the active gateway's site, that gateway's machine, and the rest.
+  std::string find_better_standby_url(TimePoint now, const std::string& active_url,
+                                      const std::string& standby_url) const;
   // Returns `url`, and the best other gateway of its site, if there is one.
   std::vector<std::string> list_home_urls(TimePoint now, const std::string& url) const;
   std::vector<std::string> list_urls_across_sites(TimePoint now) const;

@@ -70,6 +70,7 @@ void PartitionSearch::poll_probes(TimePoint now) {
   }
   if (success != probes_.end() && !probes_.back().get_result().value("reaches_cluster", true)) {
     target_url_ = success->get_url();
+    has_found_partition_ = true;
   } else if (std::ranges::any_of(probes_, &ClusterProbe::is_pending)) {
     return;
   }

@@ -23,6 +23,8 @@ class PartitionSearch {
   void poll_probes(TimePoint now);
   // Returns the gateway to move to once, and otherwise an empty string.
   std::string take_target_url() { return std::exchange(target_url_, {}); }
+  // Whether it has found a gateway that reaches the cluster while the active one does not.
+  bool has_found_partition() const { return has_found_partition_; }
 
  private:
   // Returns whether a round is due, and then schedules the next.
@@ -44,6 +46,7 @@ class PartitionSearch {
   // Of the current round.
   std::vector<ClusterProbe> probes_;
   std::string target_url_;
+  bool has_found_partition_ = false;
 };
 
 }  // namespace listcast::browser

@@ -288,6 +288,7 @@ void Session::handle_tick() {
   check_timeouts();
   compare_health();
   apply_policy();
+  improve_standby();
   open_connections();
   check_health();
   const bool is_due = tick_time_ >= heartbeat_time_;
@@ -352,7 +353,7 @@ void Session::apply_policy() {
     open_standby({target_url_});
   } else if ((is_draining_ || has_target || isolation_.is_move_due(tick_time_)) && standby_ &&
              standby_->liveness.has_media(tick_time_)) {
-    const bool is_cut_off = isolation_.is_ongoing(tick_time_) || partition_search_;
+    const bool is_cut_off = isolation_.is_ongoing(tick_time_) || (partition_search_ && partition_search_->has_found_partition());
     if (is_cut_off || standby_->url == active_->url || tick_time_ >= handover_deadline_) {
       fail_connection(active_, "draining");
     } else {
@@ -401,6 +402,12 @@ void Session::open_provisional_standby(const std::string& old_url, bool is_heard
   });
   open_standby(std::move(urls), lost_site.empty() ? 1 : 2);
   is_standby_provisional_ = true;
+}
+
+void Session::improve_standby() {
+  if (is_urgent() || !active_->is_joined || !has_standby() || !active_->liveness.has_media(tick_time_)) return;
+  const std::string url = standby_search_.take_better_url(tick_time_, active_->url, standby_->url, record_);
+  if (!url.empty()) open_standby({url});
 }
 
 void Session::check_health() {
@@ -482,6 +489,7 @@ void Session::fail_connection(Connection& connection, const std::string& code, b
   if (!record_.empty()) standby_time_ = tick_time_ + page_.random.draw_duration(0s, jitter);
   target_url_.clear();
   if (!was_active) {
+    if (failed->retry_delay) standby_search_.handle_refusal(tick_time_);
     ++failure_count_;
     return schedule_retry();
   }
@@ -498,6 +506,7 @@ void Session::fail_connection(Connection& connection, const std::string& code, b
   isolation_.handle_move();
   partition_search_.reset();
   policy_ = {};
+  standby_search_.reset();
   damper_.handle_move(tick_time_);
   if (record_.empty()) return handle_failed_join(*failed, code);
   if (predecessor_ && !failed->is_joined && code == "draining") {

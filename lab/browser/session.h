@@ -6,6 +6,7 @@
 #include "lab/browser/leave.h"
 #include "lab/browser/move_damper.h"
 #include "lab/browser/partition_search.h"
+#include "lab/browser/standby_search.h"
 
 namespace listcast::browser {
 
@@ -97,6 +98,7 @@ class Session {
   // Starts or continues a move to the standby that the active gateway takes part in.
   void request_handover();
   void complete_handover();
+  void improve_standby();
   void check_health();
   void open_connections();
   void compare_health();
@@ -147,6 +149,7 @@ class Session {
   MoveDamper damper_;
   HealthComparison health_comparison_;
   Failback failback_{page_};
+  StandbySearch standby_search_{page_, gateways_};
   Isolation isolation_;
   std::optional<PartitionSearch> partition_search_;
   // A new connection to this gateway replaces the active one as soon as it has media.

@@ -132,7 +132,7 @@ class BrowserClient::Stay final : private browser::SessionListener {
   }
   void handle_keyframe_request() override { client_.answer_keyframe_request(); }
   void handle_video_start() override {
-    client_.source_.request_keyframe(KeyframeCause::kReceiverRequest);
+    client_.source_.request_keyframe(KeyframeCause::kNewEncoder);
   }
   void handle_target_bit_rate(uint64_t bits_per_second) override {
     client_.source_.set_target_bit_rate(context_.now, static_cast<double>(bits_per_second));

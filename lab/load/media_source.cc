@@ -10,7 +10,7 @@ namespace listcast::lab {
 namespace {
 
 // The scenario format's limits on keyframes, by KeyframeCause, and its encoder's reaction time.
-constexpr Duration kMinKeyframeIntervals[] = {1s, 300ms};
+constexpr Duration kMinKeyframeIntervals[] = {1s, 300ms, 0ms};
 constexpr Duration kRateChangeDelay = 100ms;
 
 double get_bytes_per_second(const VideoProfile& video) {

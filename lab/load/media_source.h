@@ -17,7 +17,7 @@ struct MediaPacket {
   bool is_start_of_frame = true;
 };
 
-enum class KeyframeCause : uint8_t { kJoin, kReceiverRequest };
+enum class KeyframeCause : uint8_t { kJoin, kReceiverRequest, kNewEncoder };
 
 // The times and sizes of the packets that one participant submits under a media profile. The first
 // frame is a keyframe. Unless it was requested it has the size of any other frame, because the
@@ -69,7 +69,7 @@ class MediaSource {
   TimePoint next_frame_time_ = kNever;
   // When the pacer can submit the next video packet.
   TimePoint pacer_time_;
-  std::array<KeyframeRequest, 2> keyframe_requests_;  // By KeyframeCause.
+  std::array<KeyframeRequest, 3> keyframe_requests_;  // By KeyframeCause.
   bool is_first_frame_ = true;
   double video_bytes_per_second_ = 0;
   std::vector<RateChange> rate_changes_;

@@ -399,7 +399,7 @@ void MediaSession::receive_local_record(TimePoint now, const wire::MediaRecord& 
   const wire::MediaHeader& header = record.header;
   if (header.media_class == wire::MediaClass::kControl) {
     local_messages_.push_back({header.sender, header.track, storage});
-  } else {
+  } else if (!belongs_to_successor(header.sender, header)) {
     receiver_.handle_media(now, header.sender, record, storage);
   }
   wake_driver();
@@ -431,7 +431,9 @@ void MediaSession::handle_media_record(TimePoint now, MemberId sender,
   const bool is_media = record.header.media_class != wire::MediaClass::kControl;
   if (peers_.find_peer(sender) == nullptr) control_.handle_stray_record(now, sender, is_media);
   if (is_media) {
-    return receiver_.handle_media(now, sender, record, storage);
+    if (!belongs_to_successor(sender, record.header))
+      receiver_.handle_media(now, sender, record, storage);
+    return;
   }
   if (record.header.track == kRepairTrack) {
     const Peer* peer = peers_.find_peer(sender);
@@ -451,6 +453,12 @@ void MediaSession::handle_media_record(TimePoint now, MemberId sender,
 void MediaSession::handle_directory_notice(TimePoint now, ByteView record) {
   dependencies_.directory.handle_relayed_push(now, record);
   dependencies_.is_directory_changed = true;
+}
+
+// Both hosts can get such a packet, and the new one may start the track there without an echo.
+bool MediaSession::belongs_to_successor(MemberId sender, const wire::MediaHeader& header) {
+  const Peer* peer = handover_.is_predecessor() ? peers_.find_peer(sender) : nullptr;
+  return peer != nullptr && follows_later_move(*peer, header);
 }
 
 void MediaSession::remove_peer(TimePoint now, Peer& peer) {

@@ -192,6 +192,8 @@ class MediaSession final : private TransportMember, private link::EndpointHandle
   void handle_media_record(TimePoint now, MemberId sender, const wire::MediaRecord& record,
                            const Payload& storage = {});
   void handle_local_messages(TimePoint now);
+  // Whether a predecessor may deliver the packet only if the new host passes it on.
+  bool belongs_to_successor(MemberId sender, const wire::MediaHeader& header);
   // Returns whether the packet waits for the handover's barrier.
   bool try_defer_packet(TimePoint now, uint8_t track_id, ByteView payload, PacketFlags flags);
   void remove_peer(TimePoint now, Peer& peer);

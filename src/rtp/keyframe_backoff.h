@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "base/time.h"
 
@@ -18,17 +19,22 @@ class KeyframeBackoff {
   // Counts a request and returns true, unless it is too early.
   bool try_request(TimePoint now) {
     if (now < get_ready_time()) return false;
-    const bool is_repetition = now < get_ready_time() + kMaxInterval / 2;
+    const bool is_repetition = !std::exchange(is_answered_, false) && now < get_ready_time() + kMaxInterval / 2;
     interval_ = is_repetition ? std::min(2 * interval_, kMaxInterval) : kMinInterval;
     request_time_ = now;
     return true;
   }
 
-  void reset_interval() { interval_ = kMinInterval; }
+  // A keyframe has started, so the next request repeats none.
+  void reset_interval() {
+    interval_ = kMinInterval;
+    is_answered_ = true;
+  }
 
  private:
   TimePoint request_time_ = TimePoint::min();
   Duration interval_ = kMinInterval;
+  bool is_answered_ = false;
 };
 
 }  // namespace listcast::rtp

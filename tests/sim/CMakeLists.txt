@@ -93,12 +93,9 @@ endforeach()
 foreach(seed 101927 301449 202430 1004647 1014425 408803)
   add_test(NAME sim.gateways.seed_${seed} COMMAND listcast-sim --gateways --seed ${seed})
 endforeach()
-# Known issues (docs/known-issues.md).
-set(failing_seeds 406275)
-set(failed_promises P5)
-foreach(seed promise IN ZIP_LISTS failing_seeds failed_promises)
-  add_test(NAME sim.gateways.seed_${seed}
-    COMMAND listcast-sim --gateways --seed ${seed} --expect-failure ${promise})
+# A sender moves just after a keyframe; a standby stays in a distant site; a keyframe request is lost.
+foreach(seed 406275 1010589 2007771)
+  add_test(NAME sim.gateways.seed_${seed} COMMAND listcast-sim --gateways --seed ${seed})
 endforeach()
 add_test(NAME sim.gateways.batch COMMAND listcast-sim --gateways --count 200)
 foreach(profile drains faulty_drains)
@@ -108,6 +105,11 @@ endforeach()
 foreach(seed 72 124 294)
   add_test(NAME sim.gateways.drains_seed_${seed}
     COMMAND listcast-sim --gateways --profile drains --seed ${seed})
+endforeach()
+# Both hosts of a handover get the same packets: without an echo, and at the start of a keyframe.
+foreach(seed 3998 4101)
+  add_test(NAME sim.gateways.faulty_drains_seed_${seed}
+    COMMAND listcast-sim --gateways --profile faulty_drains --seed ${seed})
 endforeach()
 add_test(NAME sim.gateways.replay COMMAND listcast-sim --gateways --seed 2 --count 8 --check-replay)
 

@@ -122,6 +122,20 @@ export class GatewayList {
       .find((url) => !hasFailed(this.gatewayFailureTimesMs, url));
   }
 
+  /**
+   * Returns the best gateway of a better kind than `standbyUrl`, if there is one. The kinds are a
+   * standby site, another machine of the active gateway's site, that gateway's machine, and the rest.
+   */
+  findBetterStandbyUrl(activeUrl: string, standbyUrl: string): string | undefined {
+    const active = this.getEntry(activeUrl);
+    const rankKind = (url: string): number => {
+      const entry = this.getEntry(url);
+      if (this.standbySites.includes(entry.site)) return 0;
+      return entry.site !== active.site ? 3 : getMachineKey(entry) !== getMachineKey(active) ? 1 : 2;
+    };
+    return this.listUrls().find((url) => url !== activeUrl && rankKind(url) < rankKind(standbyUrl));
+  }
+
   /** Returns the best other gateway in the site of `url`, if there is one. */
   findNeighborUrl(url: string): string | undefined {
     return this.listUrls().find((other) => other !== url && this.isSameSite(other, url));

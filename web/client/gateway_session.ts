@@ -14,6 +14,7 @@ import { ListcastError } from "./protocol.js";
 import type { BrowserMessage, GatewayMessage, JoinParameters } from "./protocol.js";
 import { CONNECTION_TIMEOUT_MS } from "./socket_race.js";
 import type { Candidates } from "./socket_race.js";
+import { StandbySearch } from "./standby_search.js";
 import { Ticker } from "./ticker.js";
 
 // The head start of each gateway over the next: for a join, and while the call has no media.
@@ -88,6 +89,7 @@ export class GatewaySession {
   private partitionSearch?: PartitionSearch;
   private readonly healthComparison = new HealthComparison();
   private readonly failback: Failback;
+  private standbySearch: StandbySearch;
   private readonly handover = new Handover();
   // Opened because the active connection was suspect, at whichever gateway answered first.
   private provisionalStandby?: GatewayConnection;
@@ -141,6 +143,7 @@ export class GatewaySession {
   ) {
     this.gateways = new GatewayList(joinUrls, () => this.ticker.nowMs);
     this.failback = new Failback(this.gateways);
+    this.standbySearch = new StandbySearch(this.gateways);
     this.joinAttempts = new JoinAttempts(this.gateways, () => this.ticker.nowMs);
     this.connectionHost = {
       ...host,
@@ -244,6 +247,7 @@ export class GatewaySession {
     this.checkTimeouts();
     this.compareHealth();
     this.applyPolicy();
+    this.improveStandby();
     this.openConnections();
     this.reportHealth();
     const isDue = this.ticker.nowMs >= this.heartbeatTimeMs;
@@ -320,12 +324,23 @@ export class GatewaySession {
       (this.isDraining || targetUrl || this.isolation.isMoveDue(nowMs)) &&
       standby?.liveness.hasMedia(nowMs)
     ) {
-      const isCutOff = this.isolation.isOngoing(nowMs) || this.partitionSearch !== undefined;
+      const isCutOff = this.isolation.isOngoing(nowMs) || this.partitionSearch?.hasFoundPartition;
       if (isCutOff || standby.url === active.url || !this.handover.requestHandover(nowMs, active, standby))
         active.reportFailure("draining", "it has asked the browser to move");
     } else if (standby && !targetUrl && this.policy.suspicionTimeMs === undefined) {
       if (standby.url === active.url || standby === this.provisionalStandby) this.closeStandby();
     }
+  }
+
+  private improveStandby(): void {
+    const { active, standby, record } = this;
+    const { nowMs } = this.ticker;
+    if (this.isUrgent() || !active?.isJoined || !active.liveness.hasMedia(nowMs)) return;
+    if (!standby?.liveness.isEstablished || !record) return;
+    const url = this.standbySearch.takeBetterUrl(nowMs, active.url, standby.url, record);
+    if (!url) return;
+    this.closeStandby();
+    this.openStandby([url], record);
   }
 
   private compareHealth(): void {
@@ -592,6 +607,7 @@ export class GatewaySession {
       }
       return this.handleActiveFailure(connection.url, error);
     }
+    if (retryDelayMs !== undefined) this.standbySearch.handleRefusal(this.ticker.nowMs);
     this.standby = this.targetUrl = undefined;
     ++this.failureCount;
     this.scheduleRetry();
@@ -605,6 +621,7 @@ export class GatewaySession {
     this.isolation.handleMove();
     this.partitionSearch = this.targetUrl = undefined;
     this.policy = new FailoverPolicy();
+    this.standbySearch = new StandbySearch(this.gateways);
     this.damper.handleMove(this.ticker.nowMs);
     this.lastError = error;
     this.isRemoved = ["removed", "replaced"].includes(error.code);

@@ -17,6 +17,8 @@ const REPORT_TIMEOUT_MS = 3000;
  * some of them may reach no other gateway.
  */
 export class PartitionSearch {
+  /** Whether another gateway reaches the cluster while the active one does not. */
+  hasFoundPartition = false;
   private targetUrl?: string;
   private reportTimeMs: number;
   private roundTimeMs = 0;
@@ -91,7 +93,9 @@ export class PartitionSearch {
         if (result.roster_version <= rosterVersion) return;
       }
       activeResult ??= probeCluster(this.activeUrl, record);
-      if ((await activeResult)?.reaches_cluster === false) this.targetUrl ??= url;
+      if ((await activeResult)?.reaches_cluster !== false) return;
+      this.targetUrl ??= url;
+      this.hasFoundPartition = true;
     });
     await Promise.allSettled(comparisons);
     this.isProbing = false;

@@ -196,3 +196,13 @@ test("stalls of both gateways do not delay the move after a failure of one", asy
   await service.clock.runFor(600);
   deepEqual([service.room.gateway === name, service.room.state], [false, "connected"]);
 });
+
+test("a drain during a search that has found no partition has a handover", async () => {
+  const service = new FakeService(2);
+  await service.connectRoom();
+  service.getGateway("a0").sendMessage({ type: "partitioned" });
+  await service.clock.runFor(500);
+  service.getGateway("a0").sendError("draining", false);
+  await service.clock.runFor(500);
+  deepEqual(service.listMessages("resume").map(({ handover }) => handover), [true]);
+});

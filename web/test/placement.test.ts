@@ -240,3 +240,21 @@ test("the room returns from the near site to another gateway if its first stays 
   await service.clock.runFor(66_000);
   deepEqual([service.room.gateway, service.listMessages("hand_over").length], ["a1", 1]);
 });
+
+for (const [nearSites, fallbackName, preferredName] of [
+  [[], "b0", "a1"],
+  [["b"], "a1", "b0"],
+] as const) {
+  test(`the standby returns from ${fallbackName} to ${preferredName} soon after that has restarted`, async () => {
+    const service = Object.assign(new FakeService(2, 1), { nearSites: [...nearSites] });
+    await service.connectRoom();
+    const gateway = service.getGateway(preferredName);
+    gateway.link = "silent";
+    await service.clock.runFor(10_000);
+    deepEqual(listStandbyNames(service).includes(fallbackName), true);
+    gateway.link = "up";
+    await service.clock.runFor(10_000);
+    await service.moveRoom();
+    deepEqual(service.room.gateway, preferredName);
+  });
+}

@@ -68,9 +68,8 @@ std::optional<wire::MediaRecord> Handover::handle_record(TimePoint now,
   if (!reader.is_valid()) return std::nullopt;
   if (type == MessageType::kBarrier && is_predecessor()) {
     Tail& tail = tails_[cut.track];
-    // The new decoder needs its whole keyframe.
-    if (cut.media_class == wire::MediaClass::kAudio)
-      cut.sequence = std::max(cut.sequence, tail.next_sequence);
+    // If this cuts a keyframe, the new decoder waits for the next.
+    cut.sequence = std::max(cut.sequence, tail.next_sequence);
     tail.end_sequence = cut.sequence;
     pending_echoes_.push_back({now + kEchoDelay, cut, ingress});
     next_deadline_ = std::min(next_deadline_, now + kEchoDelay);

@@ -22,6 +22,11 @@ bool precedes_move(const Peer& sender, const wire::MediaHeader& header) {
 
 }  // namespace
 
+bool follows_later_move(const Peer& sender, const wire::MediaHeader& header) {
+  return sender.remote_state.resumption_point().epoch() > sender.channel.get_epoch() &&
+         !precedes_move(sender, header);
+}
+
 bool TrackStart::admit_record(TimePoint now, const Peer& sender, const wire::MediaHeader& header,
                               bool can_start) {
   if (header.sequence < min_sequence_) return false;

@@ -6,6 +6,9 @@
 
 namespace listcast::client {
 
+// Whether `sender` has sent the packet after it learned that this member has a newer host.
+bool follows_later_move(const Peer& sender, const wire::MediaHeader& header);
+
 // Finds the first packet of a track for a member that has resumed on this host. The previous host
 // may have delivered a packet that arrives here late: as a repair, through a slower relay, or from
 // a stalled previous host of its sender. See journal/bug-repeated-audio-after-a-move.md.
