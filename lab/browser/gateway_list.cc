@@ -152,6 +152,20 @@ void GatewayList::add_failure(TimePoint now, const std::string& url) {
   site_doubt_times_[entry.site] = now;
 }
 
+void GatewayList::forget_failures(const std::string& url, TimePoint time) {
+  const std::string site = get_site(url);
+  const auto forget_failure = [time](auto& times, const std::string& key) {
+    if (const auto entry = times.find(key); entry != times.end() && entry->second <= time)
+      times.erase(entry);
+  };
+  forget_failure(group_failure_times_, site);
+  for (const GatewayEntry& entry : entries_) {
+    if (entry.site != site) continue;
+    forget_failure(gateway_failure_times_, entry.url);
+    forget_failure(group_failure_times_, entry.get_machine_key());
+  }
+}
+
 void GatewayList::remove_gateway(const std::string& url) {
   removed_urls_.insert(url);
   std::erase_if(entries_, [&](const GatewayEntry& entry) { return entry.url == url; });

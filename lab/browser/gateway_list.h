@@ -57,6 +57,8 @@ class GatewayList {
   void postpone_gateway(const std::string& url, TimePoint retry_time, bool was_urgent) {
     retries_[url] = {retry_time, was_urgent};
   }
+  // Gives the gateways in the site of `url` their usual rank, unless they have failed after `time`.
+  void forget_failures(const std::string& url, TimePoint time);
   void remove_gateway(const std::string& url);
 
   // These take a message with a list. The first learns the sites of the known URLs, and the second

@@ -268,9 +268,11 @@ void Session::handle_isolation() {
   }
 }
 
-// A planned move has time for a new connection, which keeps the call in its site.
+// A planned move has time for a new connection, which keeps the call in its site, and to try the
+// gateways that may have restarted since they failed or drained.
 void Session::handle_drain_notice() {
   is_draining_ = true;
+  gateways_.forget_failures(active_->url, tick_time_ - kConnectionTimeout);
   const std::string best_url = gateways_.list_urls(tick_time_).front();
   if (has_remote_standby() && target_url_.empty() && best_url != active_->url &&
       gateways_.get_site(best_url) == gateways_.get_site(active_->url)) {

@@ -188,6 +188,18 @@ export class GatewayList {
     else if (failedEntries.length > 0) this.groupFailureTimesMs.set(machineKey, this.getTimeMs());
   }
 
+  /** Gives the gateways in the site of `url` their usual rank, unless they failed within `ageMs`. */
+  forgetFailures(url: string, ageMs: number): void {
+    const site = this.getSite(url);
+    const keys = this.entries
+      .filter((entry) => entry.site === site)
+      .flatMap((entry) => [entry.url, getMachineKey(entry)]);
+    for (const timesMs of [this.gatewayFailureTimesMs, this.groupFailureTimesMs]) {
+      for (const key of [site, ...keys])
+        if ((timesMs.get(key) ?? Infinity) <= this.getTimeMs() - ageMs) timesMs.delete(key);
+    }
+  }
+
   removeGateway(url: string): void {
     this.removedUrls.add(url);
     this.entries = this.entries.filter((entry) => entry.url !== url);

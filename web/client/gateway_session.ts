@@ -537,9 +537,13 @@ export class GatewaySession {
     this.scheduleRetry();
   }
 
-  /** A planned move has time for a new connection, which keeps the call in its site. */
+  /**
+   * A planned move has time for a new connection, which keeps the call in its site, and to try the
+   * gateways that may have restarted since they failed or drained.
+   */
   private handleDrainNotice({ url }: GatewayConnection): void {
     this.isDraining = true;
+    this.gateways.forgetFailures(url, CONNECTION_TIMEOUT_MS);
     const [bestUrl = url] = this.urls;
     const hasNeighbor = bestUrl !== url && this.gateways.isSameSite(bestUrl, url);
     if (hasNeighbor && this.hasRemoteStandby() && !this.targetUrl) this.closeStandby();

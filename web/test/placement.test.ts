@@ -258,3 +258,12 @@ for (const [nearSites, fallbackName, preferredName] of [
     deepEqual(service.room.gateway, preferredName);
   });
 }
+
+test("the drains of a site's gateways, one after another, keep the room in the site", async () => {
+  const service = await connectNearSites();
+  for (const name of ["a0", "a1"]) {
+    service.getGateway(name).sendError("draining", false);
+    await service.clock.runFor(10_000);
+  }
+  deepEqual([service.room.gateway, service.listMessages("hand_over").length], ["a0", 2]);
+});
