@@ -83,6 +83,14 @@ Earlier, seeds 400,000 to 409,999 had 7 failures: three of the causes in `bug-ra
 | P5, video only, 1.00 to 1.04 s (seeds 1010589, 406275) | Pages sample every 100 ms, so a call's members leave a silent gateway up to 100 ms apart. The first takes the keyframe, and the last waits 300 ms, because browsers ignore earlier requests. With round trips of 80 to 110 ms that exceeds 1 s. | The sender holds the request while other members of the failed gateway are still silent. It cannot tell them from muted ones yet, so that would delay most failovers by the hold. |
 | P2, 2.3 to 3.0 s (seed 409336) | All members are on a gateway without the directory, and somebody joins through another gateway and leaves before the roster has been passed on. | A gateway that notices the loss of the directory without a pending change. See the table above for its risk. |
 
+**Those seeds had other causes too**, and each passes with one change. The second keyframe remains, and the sender holds no request.
+
+| Seed | Cause | Gap before; after, ms |
+|---|---|---|
+| 1010589 | The standby had stayed in a site 74 ms away since an earlier failure. The page now probes for a better one. | 1,011; 870 |
+| 2007771 | A lost keyframe request was repeated after 620 ms, because an earlier one, which had been answered, counted toward the backoff. | 1,107; 774 |
+| 406275 | The lab's browser applied its limit of one keyframe in 300 ms to the first frame of a new connection. A browser has a new encoder there. This corrects the model, not the product. | 1,034; under 940 |
+
 **The rate after 20% loss toward a relay stays open.** `RandomMovesFiltersAndLossKeepOrderUniquenessAndLeaves` fails 15 of 240 seeds, which need video within 2 s. In four traces the limit was a loss test's or a
 search's, just below the demand. Recovery then takes the rest of that test or search interval, up to 2 s, and a search whose last probe lasts 1.1 s to empty a policer's bucket. Ending a test without loss
 after 0.5 s instead of 2 s left 13 failures, and was not kept. A fix has to use a rate before the long probe has proved it, which C5 forbids behind a policer.

@@ -63,3 +63,13 @@ A real run with 9 of the 44 calls lost nothing.
 - A video that sends no keyframe within 2 s, as after a reordered one, starts with a gap, as before.
 - A move for `slow`, `no_relay` or an isolation has no handover, since the old gateway would delay it.
 - LiveKit's clients have one connection, so they cannot overlap.
+
+## Later findings
+
+| Found by | Cause | Change |
+|---|---|---|
+| An independent tester: a clean drain lost up to 63 packets per flow (simulated) | A leave that takes 0.5 s makes the gateway report a possible partition. While the page searched for one, every move counted as an escape and had no handover. | Only a search that has found a partition cancels it. |
+| `faulty_drains`, seed 4101: a keyframe's first packets twice | They reached both hosts, and the predecessor delivered them before the barrier. Video had ignored the echo's position, to keep its keyframe whole. | The position counts for video too. |
+| Seed 3998: audio twice | Both hosts got the stream, but could not reach each other. After 400 ms without an echo, the new host started with packets that the old one delivered too. | A predecessor that has seen the sender's resumption point delivers later packets only if the new host passes them on. |
+| Real processes: the second half of the drains sent calls to another site, which has a third of the gateways | A page avoided a drained gateway for 60 s, although it had restarted. | A drain clears the site's failures that are over 5 s old. |
+| Real processes: a barrier had no echo while relays drained | The request or the echo was lost. Its path was not traced. | The request is repeated every 100 ms. |

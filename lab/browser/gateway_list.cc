@@ -103,7 +103,9 @@ std::string GatewayList::find_better_standby_url(TimePoint now, const std::strin
   const GatewayEntry active = get_entry(active_url);
   const auto rank_kind = [&](const GatewayEntry& entry) {
     if (std::ranges::count(standby_sites_, entry.site) > 0) return 0;
-    return entry.site != active.site ? 3 : entry.get_machine_key() != active.get_machine_key() ? 1 : 2;
+    return entry.site != active.site                             ? 3
+           : entry.get_machine_key() != active.get_machine_key() ? 1
+                                                                 : 2;
   };
   const int standby_rank = rank_kind(get_entry(standby_url));
   if (standby_rank == 0) return {};

@@ -355,7 +355,8 @@ void Session::apply_policy() {
     open_standby({target_url_});
   } else if ((is_draining_ || has_target || isolation_.is_move_due(tick_time_)) && standby_ &&
              standby_->liveness.has_media(tick_time_)) {
-    const bool is_cut_off = isolation_.is_ongoing(tick_time_) || (partition_search_ && partition_search_->has_found_partition());
+    const bool is_cut_off = isolation_.is_ongoing(tick_time_) ||
+                            (partition_search_ && partition_search_->has_found_partition());
     if (is_cut_off || standby_->url == active_->url || tick_time_ >= handover_deadline_) {
       fail_connection(active_, "draining");
     } else {
@@ -407,8 +408,11 @@ void Session::open_provisional_standby(const std::string& old_url, bool is_heard
 }
 
 void Session::improve_standby() {
-  if (is_urgent() || !active_->is_joined || !has_standby() || !active_->liveness.has_media(tick_time_)) return;
-  const std::string url = standby_search_.take_better_url(tick_time_, active_->url, standby_->url, record_);
+  if (is_urgent() || !active_->is_joined || !has_standby() ||
+      !active_->liveness.has_media(tick_time_))
+    return;
+  const std::string url =
+      standby_search_.take_better_url(tick_time_, active_->url, standby_->url, record_);
   if (!url.empty()) open_standby({url});
 }
 

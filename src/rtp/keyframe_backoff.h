@@ -19,7 +19,8 @@ class KeyframeBackoff {
   // Counts a request and returns true, unless it is too early.
   bool try_request(TimePoint now) {
     if (now < get_ready_time()) return false;
-    const bool is_repetition = !std::exchange(is_answered_, false) && now < get_ready_time() + kMaxInterval / 2;
+    const bool is_repetition =
+        !std::exchange(is_answered_, false) && now < get_ready_time() + kMaxInterval / 2;
     interval_ = is_repetition ? std::min(2 * interval_, kMaxInterval) : kMinInterval;
     request_time_ = now;
     return true;

@@ -31,10 +31,9 @@ bool Handover::try_defer(TimePoint now, MemberId sender, const wire::MediaHeader
   Barrier& barrier = entry->second;
   if (is_new) {
     barrier.release_time = std::min(end_time_, now + kTiming.max_round_trip);
-    next_deadline_ = std::min(next_deadline_, barrier.release_time);
-    // In the track's class, it queues behind the track's packets at every hop.
-    send_cut(now, MessageType::kBarrier, {entry->first, header.media_class, header.sequence},
-             predecessor_);
+    barrier.media_class = header.media_class;
+    barrier.start_sequence = header.sequence;
+    request_echo(now, entry->first, barrier);
   }
   if (barrier.release_time == kNever) return header.sequence < barrier.first_sequence;
   // Without an echo, the predecessor may have delivered this packet, or later ones from the next
@@ -93,8 +92,10 @@ void Handover::handle_timeout(TimePoint now) {
     return true;
   });
   for (auto& [track, barrier] : barriers_) {
+    if (barrier.release_time == kNever) continue;
     if (now < barrier.release_time) {
-      next_deadline_ = std::min(next_deadline_, barrier.release_time);
+      if (now >= barrier.request_time) request_echo(now, track, barrier);
+      next_deadline_ = std::min({next_deadline_, barrier.release_time, barrier.request_time});
       continue;
     }
     barrier.release_time = kNever;
@@ -105,6 +106,14 @@ void Handover::handle_timeout(TimePoint now) {
   waiting_messages_.clear();
   end_time_ = kNever;
   next_deadline_ = pending_echoes_.empty() ? kNever : pending_echoes_.front().send_time;
+}
+
+void Handover::request_echo(TimePoint now, const TrackKey& track, Barrier& barrier) {
+  barrier.request_time = now + 2 * kTiming.answer_margin;
+  next_deadline_ = std::min({next_deadline_, barrier.release_time, barrier.request_time});
+  // In the track's class, it queues behind the track's packets at every hop.
+  send_cut(now, MessageType::kBarrier, {track, barrier.media_class, barrier.start_sequence},
+           predecessor_);
 }
 
 void Handover::send_cut(TimePoint now, MessageType type, const Cut& cut,

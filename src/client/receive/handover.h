@@ -52,6 +52,11 @@ class Handover {
   struct Barrier {
     // kNever once it has passed.
     TimePoint release_time;
+    // Of the next request. A relay that drains can lose one, or its echo.
+    TimePoint request_time;
+    // Of the track's first packet.
+    wire::MediaClass media_class{};
+    uint64_t start_sequence = 0;
     std::vector<Action> actions;
     uint64_t first_sequence = 0;
   };
@@ -83,6 +88,7 @@ class Handover {
     Payload payload;
   };
 
+  void request_echo(TimePoint now, const TrackKey& track, Barrier& barrier);
   void send_cut(TimePoint now, MessageType type, const Cut& cut, const wire::Receiver& receiver);
   void send_message(TimePoint now, Message message);
   // Returns kNoRelay while no session is established. A new host's primary may never answer.
