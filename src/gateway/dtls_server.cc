@@ -57,7 +57,7 @@ bool DtlsServer::handle_datagram(TimePoint now, ByteView datagram,
     return true;
   }
   if (jobs_.get_pending_count() >= kMaxPendingStepCount) return false;
-  poll_time_ = {};
+  poll_time_ = std::min(poll_time_, now + kPollInterval);
   start_step([expected_fingerprint,
               bytes = Bytes(datagram.begin(), datagram.end())](webrtc::DtlsEndpoint& endpoint) {
     return endpoint.handle_datagram(bytes, expected_fingerprint);
