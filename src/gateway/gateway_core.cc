@@ -104,6 +104,10 @@ bool GatewayCore::is_between_calls() const {
   return !resources_->timers.has_ready_timer() && resources_->input_timers.has_ready_timer();
 }
 
+Duration GatewayCore::get_round_interval() const {
+  return resources_->hold_policy.get_round_interval();
+}
+
 TimePoint GatewayCore::get_next_deadline() const {
   if (resources_->video.has_waiting_video()) return {};
   return std::min({load_time_, resources_->timers.get_next_deadline(),

@@ -74,6 +74,8 @@ class GatewayCore {
   // Whether the next step handles a call's held input. Datagrams that are passed now are part of
   // it.
   bool is_between_calls() const;
+  // See HoldPolicy::get_round_interval.
+  Duration get_round_interval() const;
   TimePoint get_next_deadline() const;
 
   void set_config(TimePoint now, std::shared_ptr<const GatewayConfig> config);

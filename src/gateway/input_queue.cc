@@ -20,6 +20,11 @@ constexpr Duration kMarginStep = 20us;
 // Between these utilizations, the hold grows from nothing to its maximum.
 constexpr double kIdleUtilization = 0.05;
 constexpr double kBusyUtilization = 0.12;
+// Half of the burst of a browser's pacer.
+constexpr Duration kMaxRoundInterval = 1ms;
+// Above it, a packet waits for the others' turns at both of its gateways, and rounds are twice as
+// frequent to make up for that.
+constexpr double kQueueingUtilization = 0.6;
 // Lets more video fit, and adds less than one audio packet.
 constexpr Duration kSheddingHoldDuration = 16ms;
 
@@ -35,6 +40,11 @@ Duration HoldPolicy::get_duration() const {
   const double ratio = (utilization_ - kIdleUtilization) / (kBusyUtilization - kIdleUtilization);
   return std::min(from_seconds(std::clamp(ratio, 0.0, 1.0) * to_seconds(kMaxHoldDuration)),
                   kDelayBudget - margin_);
+}
+
+Duration HoldPolicy::get_round_interval() const {
+  if (utilization_ <= kIdleUtilization) return 0ns;
+  return utilization_ > kQueueingUtilization ? kMaxRoundInterval / 2 : kMaxRoundInterval;
 }
 
 void InputQueue::add_datagram(TimePoint arrival_time, const IceRoute& route, ByteView datagram) {

@@ -55,6 +55,9 @@ class HoldPolicy {
   // A call's turn has come `lateness` after its deadline.
   void add_turn(Duration lateness);
   Duration get_duration() const;
+  // Datagrams gather between rounds, so that they are read and sent on in batches, and their
+  // senders wake no thread. 0 for an idle thread, which handles each as it arrives.
+  Duration get_round_interval() const;
 
  private:
   double utilization_ = 1;

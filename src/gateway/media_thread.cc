@@ -11,9 +11,6 @@
 namespace listcast::gateway {
 namespace {
 
-// Datagrams gather between rounds, so that a frame is read and sent on as one batch, and their
-// senders wake no thread (journal/gateway-cost.md). Half of the burst of a browser's pacer.
-constexpr Duration kMinRoundInterval = 1ms;
 // Of the browsers' socket, within a round.
 constexpr Duration kMinReadInterval = 500us;
 constexpr Duration kStatusInterval = 100ms;
@@ -90,7 +87,6 @@ MediaThread::MediaThread(MediaThreadPool& pool, size_t index, const CoreOptions&
           }),
       routes_(pool.get_routes()),
       core_(std::make_unique<GatewayCore>(options, static_cast<Host&>(*this), random_)) {
-  loop_.add_reader(socket_.get_descriptor(), [this] { read_socket(); });
   update_status();
 }
 
@@ -122,15 +118,29 @@ void MediaThread::post_connection(IceTcpConnection connection) {
   });
 }
 
-void MediaThread::run_round() {
+// Linux calls into epoll for every batch that a registered socket sends or receives.
+void MediaThread::set_polling(bool is_polling) {
+  if (std::exchange(is_polling_, is_polling) == is_polling) return;
+  is_polling ? loop_.remove_reader(socket_.get_descriptor())
+             : loop_.add_reader(socket_.get_descriptor(), [this] { read_socket(); });
+}
+
+void MediaThread::read_input() {
+  const Duration interval = core_->get_round_interval();
+  set_polling(interval > 0ns);
+  if (!is_polling_) return loop_.run_once(std::min(status_time_, core_->get_next_deadline()));
+  // Holds end at multiples of the interval, so a round that starts there is not late for them.
   const TimePoint sleep_time = io::read_clock();
-  if (!is_input_sparse_) std::this_thread::sleep_for(round_time_ + kMinRoundInterval - sleep_time);
+  std::this_thread::sleep_for(round_time_ + interval - round_time_.time_since_epoch() % interval -
+                              sleep_time);
   round_time_ = io::read_clock();
   sleep_duration_ += round_time_ - sleep_time;
-  const Duration wait_duration = loop_.get_wait_duration();
-  loop_.run_once(std::min(status_time_, core_->get_next_deadline()));
-  is_input_sparse_ = loop_.get_wait_duration() - wait_duration > kMinRoundInterval;
+  loop_.run_once(round_time_);
+  read_socket();
+}
 
+void MediaThread::run_round() {
+  read_input();
   const TimePoint now = io::read_clock();
   const TimePoint busy_time = now - get_idle_duration();
   const Duration previous_duration = busy_time - std::exchange(busy_time_, busy_time);

@@ -71,6 +71,8 @@ class MediaThread final : private Host {
   void handle_finished_session(uint64_t session_id) override;
 
   void configure_socket(io::UdpSocket& socket) const;
+  void set_polling(bool is_polling);
+  void read_input();
   void run_round();
   void run_round_steps(TimePoint start_time);
   void read_socket();
@@ -104,8 +106,8 @@ class MediaThread final : private Host {
   size_t confirmed_batch_size_ = 0;
   size_t reported_batch_size_ = 0;
   TimePoint round_time_;
-  // Whether the latest round has waited long for its input. A sleep would then only add a wakeup.
-  bool is_input_sparse_ = false;
+  // Whether rounds start at intervals and read `socket_`, which `loop_` then does not watch.
+  bool is_polling_ = true;
   Duration sleep_duration_{};
   // The start of the latest round, on a clock that stops while the thread is idle.
   TimePoint busy_time_;

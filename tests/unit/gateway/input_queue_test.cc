@@ -78,6 +78,17 @@ TEST_F(InputQueueTest, LateTurnsShortenTheHoldWhileTheyLast) {
   EXPECT_EQ(policy_.get_duration(), 6ms);
 }
 
+TEST(HoldPolicyTest, RoundsGatherInputOnlyUnderLoadAndLessOfItNearTheCapacity) {
+  const auto get_interval = [](double utilization) {
+    HoldPolicy policy;
+    policy.set_load({.recent_utilization = {.total = utilization}}, false);
+    return policy.get_round_interval();
+  };
+  EXPECT_EQ(get_interval(0.02), 0ns);
+  EXPECT_EQ(get_interval(0.3), 1ms);
+  EXPECT_EQ(get_interval(0.8), 500us);
+}
+
 TEST(HoldPolicyTest, GrowsWithTheNeedForProcessorTime) {
   const auto select_duration = [](double utilization, bool is_shedding) {
     HoldPolicy policy;
