@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <deque>
 #include <span>
 #include <vector>
 
@@ -10,6 +12,7 @@ namespace listcast {
 // The memory that a recurring task uses. Its objects refer to each other, so the task would wait
 // for one cache miss after the other. This list loads them all at once
 // (journal/gateway-working-set.md). It never reads the memory, so an outdated entry is harmless.
+// It cannot name the allocation of a std::function, so the task's closures have at most two words.
 class WorkingSet {
  public:
   void add_memory(const void* address, size_t size) {
@@ -35,5 +38,12 @@ class WorkingSet {
  private:
   std::vector<std::span<const char>> ranges_;
 };
+
+// Starts loading the first elements of a std::deque, as many as one report of a receiver covers.
+template <typename Element>
+void prefetch_front(const std::deque<Element>& queue) {
+  const size_t count = std::min<size_t>(queue.size(), 64);
+  for (size_t index = 0; index < count; index += 2) prefetch_memory(&queue[index], 1);
+}
 
 }  // namespace listcast

@@ -280,7 +280,11 @@ TimePoint MediaSession::get_next_deadline() const {
 }
 
 void MediaSession::add_to_working_set(WorkingSet& set) const {
-  set.add_object(*this);
+  set.add_members(*this, direct_sessions_);
+  direct_sessions_.add_to_working_set(set);
+  set.add_members(router_, uplink_planner_);
+  control_.add_to_working_set(set);
+  set.add_members(local_messages_, reported_status_);
   sender_.add_to_working_set(set);
   receiver_.add_to_working_set(set);
   if (router_.has_only_local_peers()) return;

@@ -76,7 +76,7 @@ class InputQueue {
   InputQueue(TimerQueue& timers, HoldPolicy& policy, Handler handle_datagrams)
       : policy_(policy),
         handle_datagrams_(std::move(handle_datagrams)),
-        timer_(timers, std::bind_front(&InputQueue::handle_timeout, this)) {}
+        timer_(timers, [this](TimePoint now) { return handle_timeout(now); }) {}
 
   // Packets for other gateways and SDK clients form batches at their relays instead.
   void set_has_local_receivers(bool has_local_receivers) {

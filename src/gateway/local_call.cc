@@ -17,10 +17,11 @@ std::shared_ptr<LocalCall> LocalCall::find_or_create(CoreResources& resources,
 LocalCall::LocalCall(CoreResources& resources, std::string name)
     : resources_(resources),
       name_(std::move(name)),
-      port_(resources.host.open_cluster_port(has_ipv6_nodes(*resources.config),
-                                             std::bind_front(&LocalCall::handle_batches, this))),
+      port_(resources.host.open_cluster_port(
+          has_ipv6_nodes(*resources.config),
+          [this](TimePoint now, auto batches) { handle_batches(now, batches); })),
       shared_port_(std::make_shared<client::SharedPort>(*port_, resources.random)),
-      timer_(resources.timers, std::bind_front(&LocalCall::handle_timeout, this)) {
+      timer_(resources.timers, [this](TimePoint now) { return handle_timeout(now); }) {
   if (link::SendDropLog* log = resources.host.find_send_drop_log())
     shared_port_->set_send_drop_log(*log);
 }

@@ -51,7 +51,7 @@ class LocalCall {
   const std::shared_ptr<client::SharedPort> shared_port_;
   TimerQueue::Timer timer_;
   InputQueue input_queue_{resources_.input_timers, resources_.hold_policy,
-                          std::bind_front(&LocalCall::handle_input, this)};
+                          [this](TimePoint now, const auto& list) { handle_input(now, list); }};
 };
 
 // One browser's client in a LocalCall.

@@ -8,7 +8,9 @@ TimerQueue::Timer::Timer(TimerQueue& queue, Callback callback)
       handle_(queue.heap_.push({kNever, ++queue.timer_count_, this})) {}
 
 void TimerQueue::Timer::set_deadline(TimePoint deadline) {
-  if (std::exchange((*handle_).deadline, deadline) != deadline) queue_.heap_.update(handle_);
+  if (std::exchange(deadline_, deadline) == deadline) return;
+  (*handle_).deadline = deadline;
+  queue_.heap_.update(handle_);
 }
 
 void TimerQueue::start_round(TimePoint now) {

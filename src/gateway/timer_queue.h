@@ -68,7 +68,7 @@ class TimerQueue {
     }
     // The same, but never in the round in progress.
     void schedule_round(TimePoint deadline) {
-      if (deadline < (*handle_).deadline) set_deadline(deadline);
+      if (deadline < deadline_) set_deadline(deadline);
     }
 
    private:
@@ -79,6 +79,8 @@ class TimerQueue {
     TimerQueue& queue_;
     const Callback callback_;
     const Heap::handle_type handle_;
+    // That of the heap's entry, which is in another cache line.
+    TimePoint deadline_ = kNever;
   };
 
   // Wakes the timers that are due.

@@ -4,8 +4,9 @@ namespace listcast::rtp {
 
 InboundTranslator::InboundTranslator(const Codec& codec, FrameMarker::Sink sink)
     : codec_(codec),
-      sequencer_(codec.clock_rate, std::bind_front(&InboundTranslator::handle_packet, this),
-                 /*may_have_b_frames=*/codec.has_parameter_sets),
+      sequencer_(
+          codec.clock_rate, [this](const auto&... arguments) { handle_packet(arguments...); },
+          /*may_have_b_frames=*/codec.has_parameter_sets),
       rewriter_(codec.clock_rate),
       marker_(codec, std::move(sink)) {}
 

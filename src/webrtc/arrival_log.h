@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/working_set.h"
 #include "rtp/transport_feedback.h"
 #include "webrtc/loss_counter.h"
 
@@ -26,6 +27,9 @@ class ArrivalLog {
   // After a late packet, the log may need several calls to become empty.
   rtp::TransportFeedback take_feedback();
 
+  void add_to_working_set(WorkingSet& set) const {
+    set.add_memory(times_.data(), std::min<size_t>(times_.capacity(), 16) * sizeof(Duration));
+  }
   const LossCount& get_loss() const { return loss_.get_count(); }
 
  private:

@@ -1,7 +1,5 @@
 #include "webrtc/batch_planner.h"
 
-#include <numeric>
-
 #include "base/datagram_sink.h"
 
 namespace listcast::webrtc {
@@ -29,30 +27,34 @@ PacketList sort_by_runs(std::span<const SharedPacket> packets) {
     uint32_t index = 0;
     // Of its first packet.
     int size = 0;
+    uint32_t packet_count = 0;
+    // Of its next packet in the result.
+    uint32_t position = 0;
   };
   absl::InlinedVector<Run, 16> runs;
-  absl::InlinedVector<uint32_t, 32> run_positions;
-  for (const SharedPacket& packet : packets) {
-    const int size = packet->get_size();
-    const auto last = std::find_if(runs.rbegin(), runs.rend(),
-                                   [&](const Run& run) { return run.ssrc == packet->ssrc; });
+  absl::InlinedVector<uint32_t, 32> run_indexes(packets.size());
+  for (size_t index = 0; index < packets.size(); ++index) {
+    const uint32_t ssrc = packets[index]->ssrc;
+    const int size = packets[index]->get_size();
+    const auto last =
+        std::find_if(runs.rbegin(), runs.rend(), [&](const Run& run) { return run.ssrc == ssrc; });
     if (last != runs.rend() && std::abs(size - last->size) <= UINT8_MAX) {
-      run_positions.push_back(runs.rend() - last - 1);
+      run_indexes[index] = runs.rend() - last - 1;
+      ++last->packet_count;
     } else {
-      run_positions.push_back(runs.size());
-      runs.push_back({packet->ssrc, last == runs.rend() ? 0 : last->index + 1, size});
+      run_indexes[index] = runs.size();
+      runs.push_back({ssrc, last == runs.rend() ? 0 : last->index + 1, size, 1});
     }
   }
-  absl::InlinedVector<uint32_t, 32> order(packets.size());
-  std::iota(order.begin(), order.end(), 0);
-  if (runs.size() > 1) {
-    std::ranges::sort(order, {}, [&](uint32_t index) {
-      const Run& run = runs[run_positions[index]];
-      return std::tuple(run.index, -run.size, run.ssrc, index);
-    });
-  }
-  PacketList list;
-  for (const uint32_t index : order) list.push_back(packets[index].get());
+  absl::InlinedVector<Run*, 16> order;
+  for (Run& run : runs) order.push_back(&run);
+  std::ranges::sort(order, {},
+                    [](const Run* run) { return std::tuple(run->index, -run->size, run->ssrc); });
+  for (uint32_t position = 0; Run * run : order)
+    run->position = std::exchange(position, position + run->packet_count);
+  PacketList list(packets.size());
+  for (size_t index = 0; index < packets.size(); ++index)
+    list[runs[run_indexes[index]].position++] = packets[index].get();
   return list;
 }
 

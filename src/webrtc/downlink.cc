@@ -52,6 +52,12 @@ void Downlink::discard_packets(uint32_t ssrc) {
   }
 }
 
+void Downlink::prefetch_feedback_state() const {
+  prefetch_front(sent_packets_);
+  prefetch_object(loss_);
+  prefetch_object(gate_);
+}
+
 std::vector<SharedPacket> Downlink::handle_feedback(TimePoint now,
                                                     const rtp::TransportFeedback& feedback) {
   std::vector<SharedPacket> lost_packets;

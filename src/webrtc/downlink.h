@@ -41,6 +41,7 @@ class Downlink {
   void send_packet(TimePoint now, SharedPacket packet, Priority priority);
   void send_rtcp(TimePoint now, ByteView datagram);
   void add_to_working_set(WorkingSet& set) const { set.add_members(*this, queues_); }
+  void prefetch_feedback_state() const;
   void discard_packets(uint32_t ssrc);
   // Returns the lost packets that their streams still hold.
   std::vector<SharedPacket> handle_feedback(TimePoint now, const rtp::TransportFeedback& feedback);

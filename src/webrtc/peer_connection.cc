@@ -124,22 +124,26 @@ void PeerConnection::update_receivers(const Offer& offer, const std::set<std::st
                                      receiver.section.rids != section.rids)) {
       receiver.layers.clear();
     }
+    receiver.connection = this;
     receiver.section = section;
     if (receiver.layers.empty()) {
       receiver.activity = LayerActivity(section.get_layer_count());
       receiver.order = {};
     }
     for (size_t layer = receiver.layers.size(); layer < section.get_layer_count(); ++layer) {
-      receiver.layers.emplace_back(section.formats.front(), section.extension_ids,
-                                   [this, &receiver, layer](ByteView payload, PacketFlags flags) {
-                                     if (flags.is_keyframe)
-                                       update_layer_order({&receiver, layer}, payload);
-                                     return handler_.handle_media(now_, receiver.section.mid,
-                                                                  receiver.order.get_layer(layer),
-                                                                  payload, flags);
-                                   });
+      receiver.layers.emplace_back(
+          section.formats.front(), section.extension_ids,
+          [&receiver, layer](ByteView payload, PacketFlags flags) {
+            return receiver.connection->forward_media({&receiver, layer}, payload, flags);
+          });
     }
   }
+}
+
+bool PeerConnection::forward_media(LayerId layer, ByteView payload, PacketFlags flags) {
+  if (flags.is_keyframe) update_layer_order(layer, payload);
+  return handler_.handle_media(now_, layer.receiver->section.mid,
+                               layer.receiver->order.get_layer(layer.index), payload, flags);
 }
 
 void PeerConnection::update_senders(const Offer& offer,
@@ -183,6 +187,11 @@ void PeerConnection::remove_ended_streams(const Offer& offer) {
 
 bool PeerConnection::handle_datagram(TimePoint now, TimePoint arrival_time, ByteView datagram) {
   now_ = now;
+  // Most RTCP is feedback on packets whose records have left the cache.
+  if (is_rtcp(datagram)) {
+    downlink_.prefetch_feedback_state();
+    for (const SendStream* stream : video_streams_) stream->prefetch_history();
+  }
   SrtpTransport::InboundBuffer buffer;
   const ByteView plaintext = transport_.unprotect_datagram(datagram, buffer);
   if (plaintext.empty()) return false;
@@ -253,7 +262,7 @@ std::optional<PeerConnection::LayerId> PeerConnection::find_layer(const StreamNa
 }
 
 void PeerConnection::update_activity(LayerId layer, const rtp::Packet& packet) {
-  auto& [section, streams, activity, order] = *layer.receiver;
+  auto& [connection, section, streams, activity, order] = *layer.receiver;
   // Probes and retransmissions continue on a paused layer.
   if (packet.payload.empty() || packet.payload_type != section.formats.front().payload_type ||
       !activity.add_packet(now_, layer.index, packet.has_marker)) {
@@ -266,7 +275,7 @@ void PeerConnection::update_activity(LayerId layer, const rtp::Packet& packet) {
 }
 
 void PeerConnection::update_layer_order(LayerId layer, ByteView payload) {
-  auto& [section, streams, activity, order] = *layer.receiver;
+  auto& [connection, section, streams, activity, order] = *layer.receiver;
   const std::optional<rtp::Packet> packet = rtp::parse_packet(payload);
   if (streams.size() == 1 || !packet) return;
   const uint64_t pixel_count = section.formats.front().codec->read_pixel_count(packet->payload);
@@ -444,6 +453,7 @@ void PeerConnection::add_to_working_set(WorkingSet& set) const {
   set.add_object(report_time_);
   transport_.add_to_working_set(set);
   downlink_.add_to_working_set(set);
+  arrivals_.add_to_working_set(set);
   set.add_elements(stream_names_);
   for (const auto& [mid, receiver] : receivers_) {
     set.add_object(receiver);

@@ -129,6 +129,8 @@ class PeerConnection {
 
  private:
   struct Receiver {
+    // Lets the sinks of `layers` fit a std::function without an allocation.
+    PeerConnection* connection = nullptr;
     MediaSection section;
     // Both are indexed like `section.rids`.
     std::deque<ReceiveStream> layers;
@@ -159,6 +161,7 @@ class PeerConnection {
   };
 
   void update_receivers(const Offer& offer, const std::set<std::string>& mids);
+  bool forward_media(LayerId layer, ByteView payload, PacketFlags flags);
   void update_senders(const Offer& offer, const std::map<SourceId, std::string>& subscriptions,
                       const SubscriptionOptions& options);
   void handle_rtp(TimePoint arrival_time, const rtp::Packet& packet);

@@ -27,7 +27,8 @@ ReceiveStream::ReceiveStream(const PayloadFormat& format, const ExtensionIds& ex
     : format_(format),
       extension_ids_(extension_ids),
       sink_(std::move(sink)),
-      translator_(*format.codec, std::bind_front(&ReceiveStream::handle_payload, this)) {
+      translator_(*format.codec,
+                  [this](ByteView payload, PacketFlags flags) { handle_payload(payload, flags); }) {
   if (format.codec->kind == TrackKind::kAudio)
     translator_.set_reorder_timeout(kAudioReorderTimeout);
 }

@@ -59,6 +59,7 @@ class SendStream {
   Notices take_notices();
   // Releases the packets that have arrived, or that are too old for a retransmission.
   void trim_history(TimePoint now);
+  void prefetch_history() const { prefetch_front(history_); }
   void add_to_working_set(WorkingSet& set) const { set.add_members(*this, rtx_sequence_); }
 
   bool needs_keyframe() const { return video_state_ != VideoState::kFlowing; }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/working_set.h"
 #include "client/control/data_exchange.h"
 #include "client/control/peer_data_exchange.h"
 #include "client/control/removed_members.h"
@@ -58,6 +59,11 @@ class ControlPlane {
     return std::min({next_deadline_, removed_members_.get_next_deadline(),
                      peer_data_.get_next_deadline(), data_.get_next_deadline(),
                      roster_gossip_.get_next_deadline()});
+  }
+  // What get_next_deadline and the polls for data read.
+  void add_to_working_set(WorkingSet& set) const {
+    set.add_members(roster_gossip_, first_version_);
+    set.add_object(next_deadline_);
   }
 
   // Returns and forgets the changes of remote tracks, oldest first.

@@ -2,6 +2,7 @@
 
 #include <variant>
 
+#include "base/working_set.h"
 #include "client/common/peer.h"
 #include "client/paths/attached_member.h"
 #include "crypto/keys.h"
@@ -55,6 +56,10 @@ class DirectSessions {
   // Keeps this member's NAT open to the addresses that update_sessions has selected.
   void refresh_pinholes(TimePoint now);
   TimePoint get_pinhole_deadline() const { return pinhole_deadline_; }
+  void add_to_working_set(WorkingSet& set) const {
+    set.add_object(pinhole_deadline_);
+    set.add_object(next_deadline_);
+  }
 
  private:
   struct [[gnu::packed]] Credential {

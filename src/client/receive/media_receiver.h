@@ -80,6 +80,9 @@ class MediaReceiver {
   // Its cursors are closed now and then, and keep their memory.
   void add_to_working_set(WorkingSet& set) const {
     set.add_memory(cursors_.data(), cursors_.capacity() * sizeof(TrackCursor));
+    set.add_members(cursors_, tracks_);
+    set.add_object(next_deadline_);
+    set.add_object(has_loss_);
   }
 
  private:
