@@ -51,9 +51,9 @@ def make_recording():
                    make_event(sequence + 0.2, "data_result", "sdk-0", sequence=sequence,
                               unconfirmed=[])]
     events += [make_event(2.2, "added", member, sender=GUEST) for member in MEMBER_SITES]
-    events += [make_event(41, "recording", member, errors="",
-                          frame_times={"audio": FRAME_TIMES, "video": FRAME_TIMES})
-               for member in VISIBLE_MEMBERS]
+    events += [make_event(41, "recording", member, kind=kind, errors="",
+                          frame_times=[*FRAME_TIMES, 40.5])
+               for member in VISIBLE_MEMBERS for kind in ("audio", "video")]
     return events + [
         make_event(time, "media", member, sender=sender, kind=kind) for time, member, sender, kind
         in itertools.product(FRAME_TIMES, MEMBER_SITES, VISIBLE_MEMBERS, ("audio", "video"))]
@@ -100,6 +100,8 @@ ADDITIONAL_EVENTS = [
     (make_poll(5, duration=2.1), "The monitor answers"),
     (make_poll(5, {"kind": "loss", "started_at": 4, "hop": {
         "type": "relay_link", "from": "site-0-relay-0", "to": "site-1-relay-0"}}), "P7"),
+    (make_event(41, "recording", "lk-0", kind="audio", errors="", frame_times=[2, 1]),
+     "A recording"),
     (make_event(5, "exit", is_expected=False), "No node exits"),
     (make_event(5, "status", is_ready=False), "After a fault"),
     (make_event(5, "backup", error="no majority"), "A backup"),

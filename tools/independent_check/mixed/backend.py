@@ -8,6 +8,7 @@ import random
 import subprocess
 import threading
 import time
+from collections import defaultdict
 from pathlib import Path
 
 import jwt
@@ -71,9 +72,11 @@ def run_churn(cluster: Cluster, log: EventLog, stopped: threading.Event, seed: i
 def inspect_recordings(directory: Path, log: EventLog) -> None:
     for path in sorted(directory.glob("*.mkv")):
         result = subprocess.run(
-            ["ffprobe", "-v", "error", "-show_entries", "frame=media_type,pts_time",
+            ["ffprobe", "-v", "error", "-show_entries", "frame=media_type,stream_index,pts_time",
              "-of", "json", path], capture_output=True, text=True)
-        frames = json.loads(result.stdout).get("frames", [])
-        log.add_event("recording", path.stem, errors=result.stderr[:300], frame_times={
-            kind: [float(frame["pts_time"]) for frame in frames if frame["media_type"] == kind]
-            for kind in ("audio", "video")})
+        streams = defaultdict(list)
+        for frame in json.loads(result.stdout).get("frames", []):
+            streams[frame["media_type"], frame["stream_index"]].append(float(frame["pts_time"]))
+        for (kind, _), frame_times in streams.items():
+            log.add_event("recording", path.stem, kind=kind, errors=result.stderr[:300],
+                          frame_times=frame_times)

@@ -84,15 +84,17 @@ def check_recordings(recording: Recording) -> Check:
     for member, kind in itertools.product(VISIBLE_MEMBERS, ("audio", "video")):
         if (get_client_kind(member), kind) == ("sdk", "video"):
             continue
-        file: Json = next(iter(recording.list_events("recording", member)), {})
-        times = file.get("frame_times", {}).get(kind, [])
+        # A track that is published again can get another stream.
+        streams = recording.list_events("recording", member, kind=kind)
+        errors = [stream["errors"] or "out of order" for stream in streams
+                  if stream["errors"] or stream["frame_times"] != sorted(stream["frame_times"])]
+        times = sorted(time for stream in streams for time in stream["frame_times"])
         steps = [later - earlier for earlier, later in itertools.pairwise(times)]
         covered_s = sum(step for step in steps if step < 1)
         check.add_case(
-            bool(steps) and min(steps) >= 0 and sum(steps) >= duration - 1
-            and covered_s >= MIN_RECORDED_SHARE * duration and not file["errors"],
+            sum(steps) >= duration and covered_s >= MIN_RECORDED_SHARE * duration and not errors,
             f"{kind} of {member}: {covered_s:.0f} of {sum(steps):.0f} s, in a call of "
-            f"{duration:.0f} s; least step {min(steps, default=0):.3f} s; {file.get('errors')}")
+            f"{duration:.0f} s; {errors}")
     return check
 
 
