@@ -1,4 +1,5 @@
 """Runs a call in one browser while gateways, relays and directory nodes fail."""
+import itertools
 import random
 import shutil
 import signal
@@ -91,6 +92,10 @@ class CallDriver:
             elif not self.cluster.run_command(
                     "call", "kick", self.meeting.name, guest, exit_code=None).returncode:
                 self._add_event("kick_saved", guest)
+        if nodes == [gateway] and self._find_signal(gateway) == signal.SIGTERM.name:
+            # A fault interrupts the handovers.
+            time.sleep(self.random.expovariate(2))
+            failed_nodes += self._fail_nodes(choose([[], nodes, [choose(relays)]]), silent_signals)
         # A short outage ends while the browsers move.
         time.sleep(choose([OUTAGE_S, self.random.uniform(0.2, 0.8)]) if has_majority else OUTAGE_S)
         self._add_event("outage_end")
@@ -100,11 +105,16 @@ class CallDriver:
         self._call_recorder("leaveCall", guest)
         time.sleep(RECOVERY_S / 2)
 
+    def _find_signal(self, name: str) -> str:
+        """Returns the signal of the node's first fault in this round."""
+        events = itertools.takewhile(
+            lambda event: event["type"] != "nodes_restored", reversed(self.events))
+        return str([event["signal"] for event in events if event.get("node") == name][-1])
+
     def _restore_nodes(self, names: list[str], erased_names: list[str]) -> None:
         """A paused node resumes. Any other restarts, with an empty disk if in `erased_names`."""
-        for name in names:
-            fault = next(event for event in reversed(self.events) if event.get("node") == name)
-            if fault["signal"] == signal.SIGSTOP.name:
+        for name in set(names):
+            if self._find_signal(name) == signal.SIGSTOP.name:
                 self.cluster.processes[name].send_signal(signal.SIGCONT)
             else:
                 self.cluster.stop_node(name, signal.SIGKILL)
