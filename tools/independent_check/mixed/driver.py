@@ -185,7 +185,7 @@ class CallDriver:
         if muted:
             self._change_call("unmute", muted, "--sources", value=source)
             time.sleep(0.5)
-            self.members.enable_tracks(muted)
+            self.members.enable_tracks(muted, self.random.choice([source, ""]))
         time.sleep(RECOVERY_S)
         # A LiveKit guest whose gateway has failed during its leave would stay until it expires.
         for member in self.cluster.run_json("call", "show", self.meeting.name)["members"]:

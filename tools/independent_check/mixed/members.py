@@ -158,9 +158,10 @@ class Members:
         else:
             self._call_recorder("leaveCall", member)
 
-    def enable_tracks(self, member: str) -> None:
+    def enable_tracks(self, member: str, republished_source: str) -> None:
+        """An rtc-node member also publishes `republished_source` again, unless that is empty."""
         if member not in self.sdk_members:
-            self._call_recorder("enableTracks", member)
+            self._call_recorder("enableTracks", member, f"SOURCE_{republished_source.upper()}")
 
     def is_token_refused(self, member: str) -> bool:
         with listcast.Client(self.context, self.tokens[member]) as client:

@@ -162,14 +162,14 @@ globalThis.recorder = {
     // Only Listcast's client reports whether a leave is saved.
     if ((await memberRoom.disconnect()) === true) addEvent("leave_saved", member);
   },
-  /** LiveKit's SDKs can stay muted after the backend's unmute. rtc-node then has to publish again. */
-  async enableTracks(member) {
+  /** livekit-client stays muted after the backend's unmute, until its user turns the track on. */
+  async enableTracks(member, republishedSource) {
     if (ListcastRoom) return;
     const { localParticipant, publishSource } = rooms[member];
     for (const publication of [...localParticipant.trackPublications.values()]) {
       if (browserTracks) {
         await publication.unmute();
-      } else if (publication.muted) {
+      } else if (publication.source === livekit.TrackSource[republishedSource]) {
         await localParticipant.unpublishTrack(publication.sid);
         await publishSource(publication.source);
       }
