@@ -38,6 +38,14 @@ def list_guest_events(recording: Recording, event_type: str) -> list[Json]:
     return [event for event in recording.list_events(event_type) if "guest" in event["member"]]
 
 
+def is_rebuilding(recording: Recording, member: str, time: float) -> bool:
+    """A LiveKit client whose resumption meets a second failed gateway starts a new connection, and
+    empties its own roster meanwhile."""
+    each = recording.find_round(time)
+    return (uses_livekit(member) and sum("gateway" in fault["node"] for fault in each.faults) > 1
+            and bool(recording.select_period("reconnected", member, time, time + RECONNECTION_S)))
+
+
 def check_changes(recording: Recording) -> list[Check]:
     applied, stable = Check("P2 change applied in 2 s"), Check("P2 rosters never revert")
     for member in MEMBER_SITES:
@@ -59,7 +67,8 @@ def check_changes(recording: Recording) -> list[Check]:
         stable.add_case(len(values) == len(set(values)), f"metadata at {member}: {values}")
         stable.add_case(not recording.list_events("disconnected", member),
                         f"{recording.list_events('disconnected', member)}")
-        removed = [event["sender"] for event in recording.list_events("removed", member)]
+        removed = [event["sender"] for event in recording.list_events("removed", member)
+                   if not is_rebuilding(recording, member, event["time"])]
         for sender in {*removed, *VISIBLE_MEMBERS}:
             stable.add_case(removed.count(sender) <= (sender not in MEMBER_SITES),
                             f"{member} saw {sender} leave {removed.count(sender)} times")
