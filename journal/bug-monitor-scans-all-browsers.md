@@ -11,4 +11,4 @@ the mutex that every gateway's poll needs. The index now lists the members of ea
 | After, with a warm cache | 0.2 ms |
 
 The first guess was the neighbors' evidence, which is also a scan, over all relays. But with 646 idle nodes and one site paused, requests took 0.03 to 0.33 s.
-The monitor's machine also lost 40% of its CPU time to its host in that period. **The run was not repeated**, so a second cause is not excluded.
+The monitor's machine also lost 40% of its CPU time to its host in that period. That guess was [a second cause](monitor-under-overload.md) after all.

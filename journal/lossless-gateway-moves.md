@@ -48,7 +48,7 @@ predecessor delivered its new packets, and the held ones followed: 40 out of ord
 | Run | Result |
 |---|---|
 | Simulated, `--profile drains`, seeds 1001 to 1600 | No packet is lost. A seed's longest gap is 89 ms at the median, and 395 ms at most. |
-| Simulated, `--profile faulty_drains`, seeds 1001 to 1500 | No check fails. An earlier build blamed a healthy hop in seed 348, which was not traced. |
+| Simulated, `--profile faulty_drains`, seeds 1001 to 1500 | No check fails. An earlier build blamed a healthy hop in seed 348. That seed passes now, and seeds 2001 to 4500 blame none. |
 | Simulated, `halve-site-webrtc.json`, seeds 1 to 3 | No packet is lost. |
 | **The same on real processes**, a quiet 32-core machine, valid runs | **The goal is missed.** 97, 9 and 2 packets per million are lost. The worst flows are videos, and miss 132, 27 and 7 packets. The longest gaps are 390, 147 and 140 ms. Nothing is repeated or reordered. |
 

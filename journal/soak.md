@@ -86,4 +86,4 @@ A run of 32 minutes at the same rate, with a permanent loss of 8% between the tw
 | A relay, MiB | 33 | 35 | 33 | 33 | 33 |
 
 A verdict that never ends lists every call that has crossed its hop, and each poll parses and stores the whole list. Writing the history took 45% of the monitor's time. The list ends at 8,192 calls, which
-should bound the monitor, but this run ended before its memory levelled off. Nothing was changed: dropping ended calls at the node would make a row of the history, which unites all reports, unbounded instead.
+should bound the monitor, but this run ended before its memory levelled off. It was [fixed later](monitor-under-overload.md#it-grew-while-a-verdict-lasted).

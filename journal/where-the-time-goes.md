@@ -94,6 +94,7 @@ under 10,000. Each browser also has two WebSockets, and a process here may have 
 | 3. Does a change of the fleet reach 1,000 nodes within 10 s? Do a cold start and a restore lose nothing when machines lose power? | 26 machines | [Yes](../docs/scale.md#fleet-changes-and-power-loss). |
 | 4. Does a fifth survive with [fewer pushes](bug-abandoned-watchers.md) and damped moves? | 85 machines, 336 cores | It survived the bursts, and **collapsed 20 s after the site's loss**. |
 | 5. Does the full size survive, with [fewer heartbeats](quiet-heartbeats.md) and 17% more cores per browser? | 401 machines | Yes, as above. Which of the two changes decided it is unknown. |
+| 6. With a real interface queue that overflows, is [the gateway blamed](bug-gateway-host-drops.md) instead of its links? Do [standbys in a near site](standby-in-another-site.md) and shared directory sessions hold with 25,000 browsers, beside the earlier code on the same machines? One machine has no such queue, and holds under 10,000. | 55 machines, an eighth of the target | Open |
 
 ### The collapse
 
