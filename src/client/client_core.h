@@ -17,6 +17,7 @@
 #include "client/common/local_stream.h"
 #include "listcast/types.h"
 #include "membership/roster.h"
+#include "membership/shared_access.h"
 
 namespace listcast::congestion {
 struct Demand;
@@ -58,6 +59,8 @@ struct ClientOptions {
   // With `shared_port`: called when the port or another core may have made this core's deadline
   // earlier. It must not use a core.
   std::function<void()> wake_driver;
+  // Only for a gateway's clients. The core sets `wake_client`, which calls `wake_driver`.
+  membership::SharedAccess directory_access;
   // Gets most packets, in order with those of poll_event, during the call into the port or into a
   // core that has brought them. It outlives the core.
   PacketSink* packet_sink = nullptr;

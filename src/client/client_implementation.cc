@@ -31,6 +31,10 @@ ClientCore::Implementation::Implementation(ClientOptions options, DatagramSink& 
         fmt::format("site \"{}\" is not in the cluster file", *options_.site));
   }
   if (options_.shared_port) options_.shared_port->add_client(*this);
+  options_.directory_access.wake_client = [this] {
+    has_pending_events_ = true;
+    if (options_.wake_driver) options_.wake_driver();
+  };
 }
 
 ClientCore::Implementation::~Implementation() {
@@ -317,7 +321,8 @@ void ClientCore::Implementation::start_membership(TimePoint now, const crypto::K
   lingering_ = nullptr;
   close_media_sessions(now);
   events_.discard_call_events();
-  auto membership = std::make_unique<Membership>(get_cluster(), sink_, random_);
+  auto membership =
+      std::make_unique<Membership>(get_cluster(), sink_, random_, options_.directory_access);
   membership->directory.set_track_source([this] { return settings.tracks.summarize_tracks(); });
   const MediaSession::Dependencies dependencies{settings,
                                                 membership->directory,

@@ -67,8 +67,8 @@ class ClientCore::Implementation final : private SharedPort::Client {
   // One join and what follows from it. After its end it stays until its requests have completed.
   struct Membership {
     Membership(std::shared_ptr<const cluster::ClusterConfig> cluster, DatagramSink& sink,
-               Random& random)
-        : directory(std::move(cluster), sink, random) {}
+               Random& random, membership::SharedAccess access)
+        : directory(std::move(cluster), sink, random, std::move(access)) {}
 
     bool is_leaving() const {
       return std::ranges::count(open_requests, RequestKind::kLeave, &OpenRequest::kind) > 0;

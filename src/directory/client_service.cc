@@ -44,10 +44,10 @@ void record_join_age(ClientSession& client, const membership::proto::Request& re
 // No request was sent before its session's handshake, so this holds however long it was delayed.
 void set_join_times(const ClusterClock& clock, const ClientSession& client,
                     const membership::proto::Request& request, Operation& operation) {
-  operation.join_start_time = client.establishment_time - client.join_age.value_or(0s);
+  operation.join_start_time = client.send_time - client.join_age.value_or(0s);
   operation.earliest_join_start_time = clock.get_earliest_time(operation.join_start_time);
   operation.first_attempt_time =
-      (request.has_open_attempt() ? operation.join_start_time : client.establishment_time) -
+      (request.has_open_attempt() ? operation.join_start_time : client.send_time) -
       kMaxEstablishmentDelay;
   operation.join_time_us = request.join_time_us();
   operation.send_time_us = request.send_time_us() != 0 ? request.send_time_us() : INT64_MAX;
@@ -83,7 +83,9 @@ ClientService::ClientService(NodeContext& context, const PeerNetwork& network,
       endpoint_(membership::make_endpoint_options(), *this, sink, context.random),
       sink_(sink),
       unknown_key_limiter_(kMaxUnknownKeyAnswersPerSecond, kMaxUnknownKeyAnswersPerSecond),
-      confirmation_limiter_(kMaxConfirmationsPerSecond, kMaxConfirmationsPerSecond) {}
+      confirmation_limiter_(kMaxConfirmationsPerSecond, kMaxConfirmationsPerSecond) {
+  endpoint_.set_accepts_shared_sessions(true);
+}
 
 void ClientService::handle_pause() {
   join_refusal_end_ = context_.now + kJoinRefusalAfterPause;
@@ -116,16 +118,22 @@ void ClientService::handle_datagram(const SocketAddress& source, MutableBytes da
 
 void ClientService::handle_timeout() {
   while (const std::optional<uint64_t> client_id = silence_timers_.pop_due(context_.now)) {
-    const auto client = clients_.find(*client_id);
-    if (client == clients_.end()) continue;
-    link::Session& session = *client->second.link;
-    const TimePoint end_time = session.get_last_receive_time() + membership::kSilenceTimeout;
-    if (client->second.shard != nullptr && context_.now < end_time) {
-      silence_timers_.schedule(end_time, *client_id);
-      continue;
+    const auto entry = clients_.find(*client_id);
+    if (entry == clients_.end()) continue;
+    ClientSession& client = entry->second;
+    link::Session& session = *client.link;
+    const TimePoint end_time = client.get_receive_time() + membership::kSilenceTimeout;
+    if ((client.shard != nullptr || channel_tables_.contains(client.id)) &&
+        context_.now < end_time) {
+      silence_timers_.schedule(end_time, client.id);
+    } else if (client.channel != 0) {
+      send_channel_record(context_.now, client, membership::SharedHeader::Type::kClose);
+      channel_tables_.at(session.get_tag()).end_channel(client.channel);
+      erase_client(client);
+    } else {
+      erase_client(client);
+      endpoint_.close(context_.now, session);
     }
-    erase_client(client->second);
-    endpoint_.close(context_.now, session);
   }
   endpoint_.handle_timeout(context_.now);
 }
@@ -142,14 +150,19 @@ std::optional<Key> ClientService::find_handshake_key(TimePoint /*now*/, ByteView
 }
 
 void ClientService::handle_established(TimePoint now, link::Session& session) {
-  session.set_tag(++last_client_id_);
-  silence_timers_.schedule(now + kAuthorizationTimeout, last_client_id_);
   // The link's first round trip is the time since the handshake, limited to kMaxRtt.
   const Duration rtt = session.get_statistics().smoothed_rtt;
-  clients_[last_client_id_] = {
-      .id = last_client_id_,
-      .link = &session,
-      .establishment_time = now - (rtt < link::kMaxRtt ? rtt / 2 : kMaxEstablishmentDelay)};
+  session.set_tag(
+      add_client(session, now - (rtt < link::kMaxRtt ? rtt / 2 : kMaxEstablishmentDelay)).id);
+}
+
+ClientSession& ClientService::add_client(link::Session& session, TimePoint establishment_time) {
+  const uint64_t id = ++last_client_id_;
+  silence_timers_.schedule(context_.now + kAuthorizationTimeout, id);
+  return clients_[id] = {.id = id,
+                         .link = &session,
+                         .establishment_time = establishment_time,
+                         .send_time = establishment_time};
 }
 
 void ClientService::handle_closed(TimePoint /*now*/, link::Session& session) {
@@ -159,6 +172,9 @@ void ClientService::handle_closed(TimePoint /*now*/, link::Session& session) {
 }
 
 void ClientService::erase_client(ClientSession& client) {
+  if (const auto table = channel_tables_.extract(client.id)) {
+    for (const auto& [channel, id] : table.mapped().get_client_ids()) erase_client(clients_.at(id));
+  }
   watches_.remove_watcher(client);
   clients_.erase(clients_.find(client.id));
 }
@@ -166,9 +182,17 @@ void ClientService::erase_client(ClientSession& client) {
 void ClientService::handle_record(TimePoint /*now*/, link::Session& session, uint8_t type,
                                   ByteView record) {
   ClientSession& client = clients_.at(session.get_tag());
+  if (type !=
+      (session.is_shared() ? membership::kSharedRecordType : membership::kMessageRecordType)) {
+    ++context_.counters.malformed_message_count;
+    return;
+  }
+  session.is_shared() ? handle_shared_record(client, record) : handle_request(client, record);
+}
+
+void ClientService::handle_request(ClientSession& client, ByteView record) {
   Request request;
-  if (type != membership::kMessageRecordType ||
-      !request.ParseFromArray(record.data(), record.size())) {
+  if (!request.ParseFromArray(record.data(), record.size())) {
     ++context_.counters.malformed_message_count;
     return;
   }
@@ -399,6 +423,8 @@ void ClientService::submit_request(ClientSession& client, const Request& request
                         .source_address = client.link->get_peer_address(),
                         .clock_id = request.clock_id(),
                         .join_order = request.join_order()};
+    operation.media_address = operation.source_address;
+    if (client.channel != 0) operation.media_address.port = request.media_port();
     if (kind == Request::JOIN || request.cancels_join())
       set_join_times(context_.clock, client, request, operation);
     std::optional<Refusal> refusal = build_operation(request, operation);

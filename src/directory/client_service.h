@@ -3,6 +3,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include "directory/change_notifier.h"
+#include "directory/channel_table.h"
 #include "directory/client_session.h"
 #include "directory/revocation_archive.h"
 #include "directory/watch_service.h"
@@ -19,7 +20,7 @@ class ClientService final : private link::EndpointHandler {
 
   // Joins may have waited in the socket buffer while this process was paused.
   void handle_pause();
-  size_t get_session_count() const { return clients_.size(); }
+  size_t get_session_count() const { return clients_.size() - channel_tables_.size(); }
 
   void handle_datagram(const SocketAddress& source, MutableBytes datagram, Duration queue_delay);
   void handle_timeout();
@@ -43,7 +44,16 @@ class ClientService final : private link::EndpointHandler {
   void handle_record(TimePoint now, link::Session& session, uint8_t type, ByteView record) override;
   void handle_closed(TimePoint now, link::Session& session) override;
 
+  // shared_session_service.cc
+  // `carrier` is the ClientSession of the shared session itself, which serves no member.
+  void handle_shared_record(ClientSession& carrier, ByteView record);
+  void handle_hello(const ClientSession& carrier, ByteView proof);
+  void close_channel(ChannelTable& channels, uint32_t channel);
+
+  ClientSession& add_client(link::Session& session, TimePoint establishment_time);
+  // Also erases the channels of a shared session.
   void erase_client(ClientSession& client);
+  void handle_request(ClientSession& client, ByteView record);
 
   // Each of the next three returns a refusal if the request cannot proceed.
   std::optional<Refusal> authorize_session(ClientSession& client, const Request& request);
@@ -72,6 +82,8 @@ class ClientService final : private link::EndpointHandler {
   TokenBucket unknown_key_limiter_;
   TokenBucket confirmation_limiter_;
   absl::node_hash_map<uint64_t, ClientSession> clients_;
+  // Of the shared sessions that have proved to be gateways', by their id.
+  absl::node_hash_map<uint64_t, ChannelTable> channel_tables_;
   TimerQueue<uint64_t> silence_timers_;
   uint64_t last_client_id_ = 0;
   TimePoint join_refusal_end_;

@@ -18,7 +18,18 @@ constexpr Duration kMaxPacingBacklog = 200ms;
 constexpr double kMessageBitRate = 1e6;
 
 bool needs_pacing(const ClientSession& client, size_t response_size) {
-  return response_size > kMaxBurstSize && client.accepts_chunks;
+  return response_size > kMaxBurstSize && client.accepts_chunks && client.channel == 0;
+}
+
+// A gateway's link needs no pacing.
+void send_channel_response(TimePoint now, const ClientSession& client, const std::string& bytes) {
+  using enum membership::SharedHeader::Type;
+  if (bytes.size() <= kMaxBurstSize)
+    return send_channel_record(now, client, kMessage, as_bytes(bytes));
+  for (const auto& chunk : membership::split_response(bytes))
+    send_channel_record(now, client, kChunk, as_bytes(chunk.SerializeAsString()));
+  // The copies for a whole call would overflow the queue.
+  client.link->flush_priority_records(now);
 }
 
 // Judges the rate by one roster at a time. Returns whether that roster's outcome is known.
@@ -85,9 +96,16 @@ void request_reconnection(DatagramSink& sink, const Register& entry,
   if (watcher != entry.watcher_addresses.end()) send_to(watcher->second);
 }
 
+void send_channel_record(TimePoint now, const ClientSession& client,
+                         membership::SharedHeader::Type type, ByteView payload) {
+  const auto time_ms = static_cast<uint32_t>((now - client.establishment_time) / 1ms);
+  membership::send_shared_record(now, *client.link, {{type, client.channel, time_ms}, payload});
+}
+
 void send_response(TimePoint now, ClientSession& client,
                    const membership::proto::Response& response) {
   const std::string bytes = response.SerializeAsString();
+  if (client.channel != 0) return send_channel_response(now, client, bytes);
   if (!needs_pacing(client, bytes.size())) {
     client.link->send_record(now, membership::kMessageRecordType, as_bytes(bytes));
     return;

@@ -7,14 +7,25 @@
 #include "link/session.h"
 #include "membership/messages.pb.h"
 #include "membership/roster.h"
+#include "membership/shared_record.h"
 
 namespace listcast::directory {
 
-// A replica's state for one client session. It serves one incarnation in one call.
+// A replica's state for one client session, or for one channel of a gateway's shared session. It
+// serves one incarnation in one call.
 struct ClientSession {
+  TimePoint get_receive_time() const {
+    return channel != 0 ? channel_receive_time : link->get_last_receive_time();
+  }
+
   // Unique within the process.
   uint64_t id = 0;
   link::Session* link = nullptr;
+  // When the handshake ended at the client.
+  TimePoint establishment_time;
+  // 0 unless `link` is shared.
+  uint32_t channel = 0;
+  TimePoint channel_receive_time;
   // Null until a request has been authorized.
   Shard* shard = nullptr;
   std::string call_name;
@@ -31,8 +42,9 @@ struct ClientSession {
   uint32_t last_join_attempt = 0;
   // The latest join or refresh that may have taken effect. No later attempt of it can be refused.
   uint64_t open_request_id = 0;
-  // When the handshake ended at the client, and the least age that its join had at a request.
-  TimePoint establishment_time;
+  // When the client sent its first request, and the least age that its join had at a request. In a
+  // channel, both are those of the latest request.
+  TimePoint send_time;
   std::optional<Duration> join_age;
 
   // When the member was last asked for its tracks, and its latest answer.
@@ -73,6 +85,10 @@ membership::proto::Response describe_commit(const Commit& commit, uint64_t incar
 // Asks `member`, at its stored addresses and outside any session, to poll this replica.
 void request_reconnection(DatagramSink& sink, const Register& entry,
                           const proto::MemberSecret& member);
+
+// `client.link` is shared.
+void send_channel_record(TimePoint now, const ClientSession& client,
+                         membership::SharedHeader::Type type, ByteView payload = {});
 
 // Paces a large response, and drops it while earlier ones are waiting. The client asks again.
 void send_response(TimePoint now, ClientSession& client,

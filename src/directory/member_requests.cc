@@ -19,11 +19,11 @@ using Status = OperationResult::Status;
 // Far above the error of Operation::join_start_time.
 constexpr Duration kMaxJoinStartError = 10s;
 
-void restrict_address(Member& member, const SocketAddress& source_address) {
+void restrict_address(Member& member, const SocketAddress& media_address) {
   if (!member.grants.can_share_address) {
     member.locators.reflexive_address.reset();
   } else if (!member.locators.reflexive_address) {
-    member.locators.reflexive_address = source_address;
+    member.locators.reflexive_address = media_address;
   }
 }
 
@@ -76,7 +76,7 @@ OperationResult CallRecord::apply_join(const Operation& operation) {
   value_.clear_scheduled_end_ms();
   Member& member = roster.members.emplace_back(std::move(joiner));
   member.id = MemberId{value_.last_member_id()};
-  restrict_address(member, operation.source_address);
+  restrict_address(member, operation.media_address);
   proto::MemberSecret& secret = *value_.add_members();
   secret.set_member_id(value_.last_member_id());
   secret.set_incarnation(operation.requester);
@@ -160,7 +160,7 @@ OperationResult CallRecord::apply_member_update(const Operation& operation) {
     member->grants = refreshed.grants;
   }
   proto::MemberSecret& changed = edit_member(operation.requester);
-  restrict_address(*member, operation.source_address);
+  restrict_address(*member, operation.media_address);
   changed.set_address(membership::encode_address(operation.source_address));
   merge_token_times(*changed.mutable_token(), operation.token);
   if (operation.kind == Kind::kSetGrants) {
@@ -228,7 +228,7 @@ OperationResult CallRecord::apply_repeated_refresh(const Operation& operation) {
   member->grants.can_update_profile &= operation.member.grants.can_update_profile;
   if (member->grants.can_publish_data() && !operation.member.grants.can_publish_data())
     member->grants.data_override = false;
-  restrict_address(*member, operation.source_address);
+  restrict_address(*member, operation.media_address);
   return {.status = Status::kSaved, .is_change = true};
 }
 

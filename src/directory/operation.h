@@ -67,6 +67,8 @@ struct Operation {
   // the identity.
   membership::Member member;
   SocketAddress source_address;
+  // The same with the port of the member's own socket, which differs in a shared session.
+  SocketAddress media_address;
   // kSetGrants.
   uint32_t token_sequence = 0;
   // kSetGrants: see membership::proto::Request. With a `token_refusal` it only withdraws grants.

@@ -59,7 +59,7 @@ bool has_informed_successor(const ClientSession& client, std::span<ClientSession
                             uint64_t version) {
   return std::ranges::any_of(watchers, [&](const ClientSession* other) {
     return other->incarnation == client.incarnation && other->roster_version >= version &&
-           other->connected_time > client.link->get_last_receive_time();
+           other->connected_time > client.get_receive_time();
   });
 }
 

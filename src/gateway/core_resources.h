@@ -5,6 +5,7 @@
 
 #include "gateway/admission.h"
 #include "gateway/connection_table.h"
+#include "gateway/directory_port.h"
 #include "gateway/gateway_config.h"
 #include "gateway/health_monitor.h"
 #include "gateway/host.h"
@@ -39,6 +40,8 @@ struct CoreResources {
   Admission admission;
   HealthMonitor health{host, random};
   NearSiteMonitor near_sites{host};
+  // Null until the first round, and while the process has no free socket.
+  std::unique_ptr<DirectoryPort> directory;
   VideoScheduler video;
   SourcePacketCache source_packets;
   std::map<std::string, std::weak_ptr<LocalCall>> calls;  // By name

@@ -82,6 +82,7 @@ void GatewayCore::start_round(TimePoint now, Duration previous_duration) {
   resources_->video.run_round(now, previous_duration);
   if (now >= load_time_) {
     load_time_ = get_next_tick(now, kLoadInterval);
+    open_directory_port(now);
     measure_load(now);
     send_drain_notices(now);
   }
@@ -112,6 +113,18 @@ TimePoint GatewayCore::get_next_deadline() const {
   if (resources_->video.has_waiting_video()) return {};
   return std::min({load_time_, resources_->timers.get_next_deadline(),
                    resources_->input_timers.get_next_deadline()});
+}
+
+void GatewayCore::open_directory_port(TimePoint now) {
+  CoreResources& resources = *resources_;
+  if (resources.directory) return;
+  try {
+    resources.directory =
+        std::make_unique<DirectoryPort>(resources.host, resources.timers, resources.random);
+    resources.directory->apply_config(now, *resources.config);
+  } catch (const std::system_error&) {
+    // Until the next attempt, members open sessions of their own.
+  }
 }
 
 void GatewayCore::measure_load(TimePoint now) {
@@ -145,6 +158,7 @@ void GatewayCore::measure_load(TimePoint now) {
 
 void GatewayCore::set_config(TimePoint now, std::shared_ptr<const GatewayConfig> config) {
   resources_->config = std::move(config);
+  if (resources_->directory) resources_->directory->apply_config(now, *resources_->config);
   standby_peer_count_ = count_standby_peers(*resources_->config);
   for (const auto& [id, session] : sessions_) session->apply_config(now);
 }

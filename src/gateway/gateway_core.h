@@ -92,6 +92,7 @@ class GatewayCore {
  private:
   BrowserSession& create_session(TimePoint open_time, SessionId id,
                                  std::unique_ptr<SignalingSession> signaling);
+  void open_directory_port(TimePoint now);
   void measure_load(TimePoint now);
   void send_drain_notices(TimePoint now);
 

@@ -32,6 +32,7 @@ class ClusterPort : public DatagramSink {
   // It may destroy the port.
   using Handler = std::function<void(TimePoint now, std::span<const ReceivedBatch> batches)>;
 
+  virtual uint16_t get_local_port() const = 0;
   // The datagrams that its full receive buffer has dropped.
   virtual uint64_t get_drop_count() const { return 0; }
 };

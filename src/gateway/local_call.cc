@@ -90,6 +90,9 @@ MemberClient::MemberClient(CoreResources& resources, const std::string& token, u
             .confirms_data = true,
             .shared_port = call_->shared_port_,
             .wake_driver = [&timer] { timer.wake(); },
+            .directory_access = {resources.directory ? &resources.directory->get_sessions()
+                                                     : nullptr,
+                                 call_->port_->get_local_port()},
             .packet_sink = this},
            *call_->port_, resources.random),
       member(core, token, connection, local_tracks, resources.video, resources.source_packets,

@@ -47,6 +47,7 @@ class MediaThread::SystemPort final : public ClusterPort {
         count_send_drop(destination, part, datagram_size);
     });
   }
+  uint16_t get_local_port() const override { return socket_.get_local_address().port; }
   TimePoint find_receive_drop_time() override { return socket_.find_receive_drop_time(); }
   uint64_t get_drop_count() const override { return overflow_count_; }
 

@@ -6,8 +6,9 @@
 namespace listcast::membership {
 
 DirectoryClient::DirectoryClient(std::shared_ptr<const cluster::ClusterConfig> cluster,
-                                 DatagramSink& sink, Random& random)
-    : session_(std::make_unique<MembershipSession>(std::move(cluster), sink, random)) {}
+                                 DatagramSink& sink, Random& random, SharedAccess shared_access)
+    : session_(std::make_unique<MembershipSession>(std::move(cluster), sink, random,
+                                                   std::move(shared_access))) {}
 
 DirectoryClient::~DirectoryClient() = default;
 
@@ -66,6 +67,10 @@ void DirectoryClient::set_heard_member_source(HeardMemberSource source) {
 
 void DirectoryClient::handle_address_change(TimePoint now) {
   session_->handle_address_change(now);
+}
+
+void DirectoryClient::use_own_sessions(TimePoint now) {
+  session_->connections_.use_own_sessions(now);
 }
 
 bool DirectoryClient::set_has_relay(TimePoint now, bool has_relay) {

@@ -13,6 +13,7 @@
 #include "cluster/cluster_config.h"
 #include "membership/request_result.h"
 #include "membership/roster.h"
+#include "membership/shared_access.h"
 
 namespace listcast::membership {
 
@@ -88,7 +89,7 @@ class DirectoryClient {
  public:
   // `sink` and `random` outlive the client.
   DirectoryClient(std::shared_ptr<const cluster::ClusterConfig> cluster, DatagramSink& sink,
-                  Random& random);
+                  Random& random, SharedAccess shared_access = {});
   ~DirectoryClient();
 
   // Reports an outcome within 3 s. Only the first call can succeed.
@@ -126,6 +127,8 @@ class DirectoryClient {
   void set_heard_member_source(HeardMemberSource source);
   // Call it when this host's address has changed (NAT rebinding), so that pushes reach it again.
   void handle_address_change(TimePoint now);
+  // Leaves the shared sessions, so that the replicas see the address of this client's socket.
+  void use_own_sessions(TimePoint now);
   // A client that reaches a relay backs off from silent replicas. Returns whether `has_relay` is a
   // change, which moves the deadline.
   bool set_has_relay(TimePoint now, bool has_relay);

@@ -56,9 +56,9 @@ std::string describe_filter_limits() {
 }  // namespace
 
 MembershipSession::MembershipSession(std::shared_ptr<const cluster::ClusterConfig> cluster,
-                                     DatagramSink& sink, Random& random)
+                                     DatagramSink& sink, Random& random, SharedAccess shared_access)
     : random_(random),
-      connections_(std::move(cluster), *this, sink, random),
+      connections_(std::move(cluster), *this, sink, random, std::move(shared_access)),
       tracker_(connections_, *this, random) {}
 
 RequestId MembershipSession::join(TimePoint now, JoinParameters parameters) {
@@ -82,8 +82,7 @@ RequestId MembershipSession::join(TimePoint now, JoinParameters parameters) {
   token_ = std::move(parameters.token);
   locators_ = parameters.locators;
   secret_id_ = random_() | 1;
-  reconnect_datagram_ = make_reconnect_datagram(secret_id_);
-  connections_.open_connections(now, claims_.call);
+  connections_.open_connections(now, claims_.call, make_reconnect_datagram(secret_id_));
 
   proto::Request request = make_request(proto::Request::JOIN);
   request.set_token(token_);
@@ -106,7 +105,6 @@ bool MembershipSession::resume(TimePoint now, const MemberCredentials& credentia
   claims_ = std::move(*token.claims);
   token_ = credentials.token;
   secret_id_ = credentials.secret_id;
-  reconnect_datagram_ = make_reconnect_datagram(secret_id_);
   member_id_ = credentials.member_id;
   ticket_ = credentials.ticket;
   ticket_key_id_ = credentials.ticket_key_id;
@@ -115,8 +113,8 @@ bool MembershipSession::resume(TimePoint now, const MemberCredentials& credentia
   // The ticket's age is unknown.
   renewal_time_ = now + random_.draw_duration(kMinLocatorDelay, kMaxLocatorDelay);
   unreachable_report_time_ = now + kUnreachableReportInterval;
-  connections_.open_connections(now, claims_.call);
   connections_.start_watching(now);
+  connections_.open_connections(now, claims_.call, make_reconnect_datagram(secret_id_));
   connections_.set_is_address_saved(now, false);
   adopt_roster(now, std::move(*roster), credentials.signed_roster);
   return true;
@@ -273,11 +271,7 @@ void MembershipSession::accept_removal_proof(TimePoint now, ByteView proof) {
 void MembershipSession::handle_datagram(TimePoint now, const SocketAddress& source,
                                         MutableBytes datagram, Duration read_delay) {
   if (state_ == State::kJoining) exclude_local_delay(now, now - read_delay);
-  if (is_active() && std::ranges::equal(datagram, reconnect_datagram_)) {
-    connections_.handle_reconnect_request(now, source);
-  } else {
-    connections_.handle_datagram(now, source, datagram);
-  }
+  connections_.handle_datagram(now, source, datagram);
 }
 
 // The time for which this process was late is not the directory's. If it counted, an overloaded
@@ -294,6 +288,7 @@ void MembershipSession::exclude_local_delay(TimePoint now, TimePoint due_time) {
 void MembershipSession::handle_timeout(TimePoint now) {
   if (state_ == State::kJoining)
     exclude_local_delay(now, std::max(get_next_deadline(), join_time_));
+  connections_.read_channels(now);
   if (locator_refresh_time_ <= now) {
     locator_refresh_time_ = kNever;
     proto::Request request = make_request(proto::Request::SET_LOCATORS);

@@ -14,7 +14,7 @@ namespace listcast::membership {
 class MembershipSession final : ReplicaConnections::Listener, RequestTracker::Listener {
  public:
   MembershipSession(std::shared_ptr<const cluster::ClusterConfig> cluster, DatagramSink& sink,
-                    Random& random);
+                    Random& random, SharedAccess shared_access);
   RequestId join(TimePoint now, JoinParameters parameters);
   bool resume(TimePoint now, const MemberCredentials& credentials);
   MemberCredentials get_credentials() const;
@@ -98,7 +98,6 @@ class MembershipSession final : ReplicaConnections::Listener, RequestTracker::Li
   auth::TokenClaims claims_;
   std::string token_;
   uint64_t secret_id_ = 0;
-  Bytes reconnect_datagram_;
 
   std::map<RequestId, ReportedRequest> requests_;
   RequestId last_request_id_ = 0;

@@ -20,6 +20,12 @@ link::EndpointOptions make_endpoint_options() {
           .max_queue_delay = 1500ms};
 }
 
+link::EndpointOptions make_initiator_options() {
+  link::EndpointOptions options = make_endpoint_options();
+  options.max_session_count = 0;
+  return options;
+}
+
 static_assert(kUnknownKeyDatagram[0] == to_integer(SessionlessDatagram::kReplicaNotice));
 
 Bytes make_reconnect_datagram(uint64_t incarnation) {

@@ -8,6 +8,8 @@ namespace listcast::membership {
 inline constexpr uint32_t kProtocolVersion = 1;
 inline constexpr uint8_t kMessageRecordType = link::kFirstRecordType;
 inline constexpr uint8_t kChunkRecordType = kMessageRecordType + 1;
+// See shared_record.h.
+inline constexpr uint8_t kSharedRecordType = kMessageRecordType + 2;
 
 // The mean time between polls of one watched replica. With jitter it stays below 20 s, inside the
 // usual 30 s NAT mapping timeout.
@@ -44,6 +46,8 @@ constexpr size_t get_quorum_size(size_t replica_count) {
 
 // The options of both ends' endpoints. The credential is the one-byte id of the directory key.
 link::EndpointOptions make_endpoint_options();
+// The same for an endpoint that accepts no session.
+link::EndpointOptions make_initiator_options();
 
 // A replica sends this datagram, outside any session, to ask a member to reconnect. Only the member
 // and the directory can compute it.
@@ -52,5 +56,10 @@ Bytes make_reconnect_datagram(uint64_t incarnation);
 // A replica's answer to a handshake that was made for a directory key that it does not hold. It is
 // not authenticated, so it only selects the text of an error.
 inline constexpr std::array<uint8_t, 4> kUnknownKeyDatagram = {0xff, 'k', 'e', 'y'};
+
+// Whether `datagram` claims to be one of those two.
+inline bool is_replica_notice(ByteView datagram) {
+  return !datagram.empty() && datagram[0] == kUnknownKeyDatagram[0];
+}
 
 }  // namespace listcast::membership

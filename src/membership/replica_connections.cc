@@ -39,24 +39,27 @@ constexpr uint64_t kSuspectReplacementOdds = 3;
 // Limits the effect of replayed reconnect datagrams.
 constexpr Duration kMinReconnectInterval = 500ms;
 
-link::EndpointOptions make_initiator_options() {
-  link::EndpointOptions options = make_endpoint_options();
-  options.max_session_count = 0;
-  return options;
-}
-
 }  // namespace
 
 ReplicaConnections::ReplicaConnections(std::shared_ptr<const cluster::ClusterConfig> cluster,
-                                       Listener& listener, DatagramSink& sink, Random& random)
+                                       Listener& listener, DatagramSink& sink, Random& random,
+                                       SharedAccess shared_access)
     : cluster_(std::move(cluster)),
       listener_(listener),
       random_(random),
-      endpoint_(make_initiator_options(), *this, sink, random) {}
+      endpoint_(make_initiator_options(), *this, sink, random),
+      shared_access_(std::move(shared_access)) {}
 
-void ReplicaConnections::open_connections(TimePoint now, const std::string& call_name) {
+Duration ReplicaConnections::Connection::get_round_trip_time() const {
+  if (channel) return channel->get_round_trip_time();
+  return session != nullptr ? session->get_statistics().smoothed_rtt : 0ms;
+}
+
+void ReplicaConnections::open_connections(TimePoint now, const std::string& call_name,
+                                          Bytes reconnect_datagram) {
   if (cluster_->directory_keys.empty()) return;
   call_name_ = call_name;
+  reconnect_datagram_ = std::move(reconnect_datagram);
   for (const size_t index : get_call_nodes(*cluster_, call_name)) {
     const cluster::DirectoryNode& node = cluster_->directories[index];
     connections_.push_back({.node_name = node.name, .address = node.client_address.advertised});
@@ -72,7 +75,7 @@ void ReplicaConnections::start_watching(TimePoint now) {
   for (Connection& connection : connections_) {
     if (connection.state == State::kHealthy && connection.has_watch &&
         now < connection.open_time + kEarlyWatchLifetime) {
-      connection.deadline = draw_poll_time(now);
+      connection.deadline = draw_poll_time(now, connection);
     } else {
       renew_watch(now, connection);
     }
@@ -99,7 +102,7 @@ void ReplicaConnections::set_cluster(TimePoint now,
       listener_.handle_session_loss(now, rank);
     }
     close_connections(now);
-    return open_connections(now, call_name_);
+    return open_connections(now, call_name_, reconnect_datagram_);
   }
   const cluster::DirectoryPublicKey& key = cluster_->directory_keys.front();
   for (size_t rank = 0; rank < connections_.size(); ++rank) {
@@ -107,9 +110,7 @@ void ReplicaConnections::set_cluster(TimePoint now,
     const auto* node = cluster::find_node(cluster_->directories, connection.node_name);
     if (node != nullptr && node->client_address.advertised != connection.address) {
       connection.address = node->client_address.advertised;
-      if (connection.session == nullptr) continue;
-      close_connection(now, rank);
-      open_connection(now, rank);
+      if (connection.state != State::kClosed) reopen_connection(now, rank);
     } else if (connection.session != nullptr) {
       connection.session->set_credential({&key.id, 1}, key.exchange_key);
     }
@@ -156,19 +157,25 @@ void ReplicaConnections::set_has_requests(TimePoint now, bool has_requests) {
 
 void ReplicaConnections::send_request(TimePoint now, size_t rank, proto::Request request) {
   const Connection& connection = connections_[rank];
-  if (connection.session == nullptr) return;
+  if (connection.state == State::kClosed) return;
+  const bool is_poll =
+      request.kind() == proto::Request::POLL || request.kind() == proto::Request::ACKNOWLEDGE;
   request.set_protocol_version(kProtocolVersion);
   request.set_accepts_chunks(true);
-  listener_.complete_request(now, request, !connection.is_authorized);
-  if (connection.session->send_record(now, kMessageRecordType,
-                                      as_bytes(request.SerializeAsString()))) {
-    ++sent_request_count_;
-  }
+  if (connection.channel && !is_poll) request.set_media_port(shared_access_.media_port);
+  listener_.complete_request(now, request,
+                             !connection.is_authorized && !(is_poll && connection.omits_token));
+  const std::string bytes = request.SerializeAsString();
+  // A request waits for the answer to such a poll.
+  const bool is_awaited = has_requests_ && connection.state != State::kHealthy;
+  sent_request_count_ +=
+      connection.channel
+          ? connection.channel->send_message(now, as_bytes(bytes), is_poll && !is_awaited)
+          : connection.session->send_record(now, kMessageRecordType, as_bytes(bytes));
 }
 
 Duration ReplicaConnections::get_response_timeout(size_t rank) const {
-  const link::Session* session = connections_[rank].session;
-  const Duration rtt = session == nullptr ? 0ms : session->get_statistics().smoothed_rtt;
+  const Duration rtt = connections_[rank].get_round_trip_time();
   // The constant covers queueing on a home link that carries video.
   return std::min<Duration>(rtt + rtt / 4 + 150ms, 1s);
 }
@@ -177,7 +184,7 @@ Duration ReplicaConnections::get_round_trip_time() const {
   std::optional<Duration> longest;
   for (const Connection& connection : connections_) {
     if (connection.state != State::kHealthy) continue;
-    longest = std::max(longest, std::optional(connection.session->get_statistics().smoothed_rtt));
+    longest = std::max(longest, std::optional(connection.get_round_trip_time()));
   }
   return longest.value_or(link::kMaxRtt);
 }
@@ -202,7 +209,8 @@ void ReplicaConnections::poll_all(TimePoint now) {
 
 void ReplicaConnections::send_keepalive(TimePoint now) {
   const auto preferred = std::ranges::find(connections_, State::kHealthy, &Connection::state);
-  if (preferred != connections_.end()) preferred->session->send_keepalive(now);
+  if (preferred != connections_.end() && !preferred->channel)
+    preferred->session->send_keepalive(now);
 }
 
 void ReplicaConnections::set_is_address_saved(TimePoint now, bool is_saved) {
@@ -220,6 +228,13 @@ bool ReplicaConnections::set_has_relay(TimePoint now, bool has_relay) {
   return true;
 }
 
+void ReplicaConnections::use_own_sessions(TimePoint now) {
+  shared_access_.sessions = nullptr;
+  for (size_t rank = 0; rank < connections_.size(); ++rank) {
+    if (connections_[rank].channel) reopen_connection(now, rank);
+  }
+}
+
 void ReplicaConnections::expedite_retries(TimePoint now) {
   for (size_t rank = 0; rank < connections_.size(); ++rank) {
     Connection& connection = connections_[rank];
@@ -234,8 +249,10 @@ void ReplicaConnections::expedite_retries(TimePoint now) {
 void ReplicaConnections::defer_handshakes(TimePoint now) {
   if (get_retry_interval(now) < kPollInterval) return;
   for (Connection& connection : connections_) {
-    if (connection.state == State::kFailed && !connection.session->is_established())
-      connection.deadline = std::max(connection.deadline, draw_poll_time(now + kPollInterval / 2));
+    if (connection.state == State::kFailed && !connection.channel &&
+        !connection.session->is_established())
+      connection.deadline =
+          std::max(connection.deadline, draw_poll_time(now + kPollInterval / 2, connection));
   }
 }
 
@@ -260,6 +277,8 @@ void ReplicaConnections::handle_notification(TimePoint now, size_t rank) {
 
 void ReplicaConnections::handle_datagram(TimePoint now, const SocketAddress& source,
                                          MutableBytes datagram) {
+  if (std::ranges::equal(datagram, reconnect_datagram_))
+    return handle_reconnect_request(now, source);
   if (!std::ranges::equal(datagram, kUnknownKeyDatagram)) {
     return endpoint_.handle_datagram(now, source, datagram);
   }
@@ -281,6 +300,38 @@ std::string ReplicaConnections::describe_silence() const {
   });
   return fmt::format("no directory replica answered: UDP to {} is blocked, or those nodes are down",
                      fmt::join(addresses, ", "));
+}
+
+void ReplicaConnections::read_channels(TimePoint now) {
+  // An event can close any connection.
+  for (size_t rank = 0; rank < connections_.size();) {
+    SharedChannel* channel = connections_[rank].channel.get();
+    if (const auto event = channel != nullptr ? channel->poll_event() : std::nullopt) {
+      handle_channel_event(now, rank, *event);
+    } else {
+      ++rank;
+    }
+  }
+}
+
+void ReplicaConnections::handle_channel_event(TimePoint now, size_t rank,
+                                              const SharedChannel::Event& event) {
+  using enum SharedChannel::Event::Type;
+  switch (event.type) {
+    case kOpened:
+      return send_poll(now, rank);
+    case kEstablished:
+      return handle_new_session(now, rank);
+    case kDetached:
+      return reopen_connection(now, rank);
+    case kMigrated:
+      return handle_migration(now, rank);
+    case kReconnectRequest:
+      return handle_reconnect_request(now, event.source);
+    case kMessage:
+    case kChunk:
+      return handle_message(now, rank, event.type == kChunk, event.record);
+  }
 }
 
 void ReplicaConnections::handle_timeout(TimePoint now) {
@@ -307,6 +358,7 @@ TimePoint ReplicaConnections::get_next_deadline() const {
   TimePoint deadline = std::min(review_time_, endpoint_.get_next_deadline());
   for (const Connection& connection : connections_) {
     if (connection.state == State::kClosed) continue;
+    if (connection.channel) deadline = std::min(deadline, connection.channel->get_event_time());
     const TimePoint allowed_time =
         connection.state == State::kFailed ? retry_limiter_.get_available_time(1) : TimePoint{};
     deadline = std::min(deadline, std::max(connection.deadline, allowed_time));
@@ -326,9 +378,12 @@ std::optional<size_t> ReplicaConnections::find_next_retry() const {
 }
 
 void ReplicaConnections::handle_established(TimePoint now, link::Session& session) {
-  const size_t rank = session.get_tag();
-  Connection& connection = connections_[rank];
   session.set_retries_slowly(now, false);
+  handle_new_session(now, session.get_tag());
+}
+
+void ReplicaConnections::handle_new_session(TimePoint now, size_t rank) {
+  Connection& connection = connections_[rank];
   connection.state = State::kHealthy;
   connection.is_authorized = connection.has_watch = connection.has_refused_key = false;
   connection.unanswered_poll_count = 0;
@@ -341,11 +396,16 @@ void ReplicaConnections::handle_established(TimePoint now, link::Session& sessio
 
 void ReplicaConnections::handle_record(TimePoint now, link::Session& session, uint8_t type,
                                        ByteView record) {
-  const size_t rank = session.get_tag();
+  if (type == kMessageRecordType || type == kChunkRecordType)
+    handle_message(now, session.get_tag(), type == kChunkRecordType, record);
+}
+
+void ReplicaConnections::handle_message(TimePoint now, size_t rank, bool is_chunk,
+                                        ByteView record) {
   proto::Response response;
-  if (type == kMessageRecordType && response.ParseFromArray(record.data(), record.size()))
+  if (!is_chunk && response.ParseFromArray(record.data(), record.size()))
     return handle_response(now, rank, response);
-  if (type != kChunkRecordType) return;
+  if (!is_chunk) return;
   if (const auto assembled = connections_[rank].assembler.add_chunk(record))
     handle_response(now, rank, *assembled);
 }
@@ -355,20 +415,24 @@ void ReplicaConnections::handle_response(TimePoint now, size_t rank,
   Connection& connection = connections_[rank];
   const bool is_saved = response.status() == proto::Response::SAVED;
   const bool confirms_watch = is_saved && response.request_id() == 0 && !response.is_unsolicited();
+  if (!is_saved && response.request_id() == 0 && std::exchange(connection.omits_token, false))
+    return send_poll(now, rank);
   if (is_saved) connection.is_authorized = true;
   if (response.is_unsolicited() && connection.state != State::kHealthy) {
     handle_notification(now, rank);
   } else if (response.is_unsolicited() && connection.has_watch && is_watching_ &&
-             connection.unanswered_poll_count == 0 && !connection.lacks_majority) {
+             connection.unanswered_poll_count == 0 && !connection.lacks_majority &&
+             !connection.channel) {
     // The acknowledgement serves as a poll, but only an answer shows that the replica hears it.
-    connection.deadline = std::min(draw_poll_time(now), connection.answer_time + kMaxPollInterval);
+    connection.deadline =
+        std::min(draw_poll_time(now, connection), connection.answer_time + kMaxPollInterval);
   }
   if (confirms_watch && !connection.has_watch) review_time_ = now;
   // A replica that refuses the watch does not count towards the majority.
   if (confirms_watch || !is_watching_) {
     connection.unanswered_poll_count = 0;
     connection.has_watch |= confirms_watch;
-    connection.deadline = is_watching_ ? draw_poll_time(now) : kNever;
+    connection.deadline = is_watching_ ? draw_poll_time(now, connection) : kNever;
     if (std::exchange(connection.state, State::kHealthy) != State::kHealthy) {
       review_time_ = now;
       listener_.handle_connection_change(now);
@@ -386,29 +450,50 @@ void ReplicaConnections::handle_response(TimePoint now, size_t rank,
 }
 
 void ReplicaConnections::handle_local_migration(TimePoint now, link::Session& session) {
+  handle_migration(now, session.get_tag());
+}
+
+void ReplicaConnections::handle_migration(TimePoint now, size_t rank) {
   if (!is_watching_) return poll_all(now);
   // The replica has sent its pushes and its last answer to the previous address.
-  const size_t rank = session.get_tag();
   send_poll(now, rank);
   const auto preferred = std::ranges::find(connections_, State::kHealthy, &Connection::state);
   if (std::cmp_less_equal(rank, preferred - connections_.begin())) listener_.handle_new_address();
 }
 
 void ReplicaConnections::open_connection(TimePoint now, size_t rank) {
-  const cluster::DirectoryPublicKey& key = cluster_->directory_keys.front();
   Connection& connection = connections_[rank];
+  connection.state = State::kConnecting;
+  connection.open_time = now;
+  connection.deadline = now + kConnectTimeout;
+  if (shared_access_.sessions != nullptr) {
+    connection.channel = shared_access_.sessions->open_channel(
+        now, connection.address, reconnect_datagram_, shared_access_.wake_client);
+  }
+  connection.omits_token = connection.channel && is_watching_;
+  if (connection.channel) {
+    connection.is_authorized = connection.has_watch = false;
+    connection.unanswered_poll_count = 0;
+    if (is_watching_) connection.deadline += SharedSessions::kBatchInterval;
+    return;
+  }
+  const cluster::DirectoryPublicKey& key = cluster_->directory_keys.front();
   connection.session = &endpoint_.connect(now, connection.address, {&key.id, 1}, key.exchange_key);
   connection.session->set_tag(rank);
   // After the first few, run_timer decides when the handshake is repeated.
   connection.session->set_retries_slowly(now, true);
-  connection.state = State::kConnecting;
-  connection.open_time = now;
-  connection.deadline = now + kConnectTimeout;
+}
+
+void ReplicaConnections::reopen_connection(TimePoint now, size_t rank) {
+  close_connection(now, rank);
+  open_connection(now, rank);
 }
 
 void ReplicaConnections::close_connection(TimePoint now, size_t rank) {
   Connection& connection = connections_[rank];
-  endpoint_.close(now, *std::exchange(connection.session, nullptr));
+  if (connection.session != nullptr)
+    endpoint_.close(now, *std::exchange(connection.session, nullptr));
+  connection.channel.reset();
   connection.state = State::kClosed;
   connection.deadline = now + random_.draw_duration(kMinReturnDelay, kMaxReturnDelay);
   listener_.handle_session_loss(now, rank);
@@ -443,14 +528,14 @@ void ReplicaConnections::run_timer(TimePoint now, size_t rank) {
   }
   if (connection.state == State::kSuspect && connection.has_watch &&
       random_.draw_below(kSuspectReplacementOdds) != 0) {
-    connection.deadline = draw_poll_time(now);
+    connection.deadline = draw_poll_time(now, connection);
     return send_poll(now, rank);
   }
   const Duration interval = get_retry_interval(now);
   // After its backoff, a failed replica gets no more retries than a healthy one gets polls.
   connection.deadline = interval < kPollInterval
                             ? now + random_.draw_duration(interval * 5 / 6, interval)
-                            : draw_poll_time(now);
+                            : draw_poll_time(now, connection);
   review_time_ = now;
   if (std::exchange(connection.state, State::kFailed) == State::kConnecting) {
     return listener_.handle_connection_change(now);
@@ -464,20 +549,20 @@ void ReplicaConnections::run_timer(TimePoint now, size_t rank) {
           to_seconds(may_be_purged ? kPurgedCallRetryPeriod : kMajorityRetryPeriod),
       connections_.size());
   retry_limiter_.try_consume(now);
+  if (connection.channel) return send_poll(now, rank);
   // The link then does not repeat a handshake that a reset has started.
   connection.session->set_retries_slowly(now, true);
   if (!connection.session->is_established()) return connection.session->probe_peer(now);
   if (now < connection.session->get_last_receive_time() + kSilenceTimeout)
     return send_poll(now, rank);
   // The replica has closed the session. A new handshake saves the round trip of its reset.
-  close_connection(now, rank);
-  open_connection(now, rank);
+  reopen_connection(now, rank);
 }
 
 void ReplicaConnections::handle_silence(TimePoint now, size_t rank) {
   Connection& connection = connections_[rank];
   connection.state = State::kSuspect;
-  connection.deadline = draw_poll_time(now);
+  connection.deadline = draw_poll_time(now, connection);
   if (!connection.has_watch || !can_tolerate_suspect()) fail_suspects(now);
 }
 
@@ -515,7 +600,9 @@ bool ReplicaConnections::has_backed_off(TimePoint now, const Connection& connect
          connection.deadline > now + 2 * get_retry_interval(now);
 }
 
-TimePoint ReplicaConnections::draw_poll_time(TimePoint now) {
+TimePoint ReplicaConnections::draw_poll_time(TimePoint now, const Connection& connection) {
+  if (connection.channel)
+    return connection.channel->get_poll_time(now + kMaxPollInterval - kPollInterval);
   return now + random_.draw_duration(kPollInterval * 3 / 4, kMaxPollInterval);
 }
 

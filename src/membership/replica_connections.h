@@ -9,12 +9,15 @@
 #include "cluster/cluster_config.h"
 #include "link/endpoint.h"
 #include "membership/response_chunks.h"
+#include "membership/shared_access.h"
+#include "membership/shared_sessions.h"
 
 namespace listcast::membership {
 
 // A client's sessions with the replicas of one call, each identified by its rank in
 // get_call_nodes. It keeps a majority of them connected and polled, preferring low ranks: any
-// majority that saves a change then includes a replica that this client watches.
+// majority that saves a change then includes a replica that this client watches. A channel of a
+// gateway's shared session can take the place of a session.
 class ReplicaConnections final : private link::EndpointHandler {
  public:
   class Listener {
@@ -32,9 +35,10 @@ class ReplicaConnections final : private link::EndpointHandler {
   };
 
   ReplicaConnections(std::shared_ptr<const cluster::ClusterConfig> cluster, Listener& listener,
-                     DatagramSink& sink, Random& random);
+                     DatagramSink& sink, Random& random, SharedAccess shared_access);
 
-  void open_connections(TimePoint now, const std::string& call_name);
+  // A replica without a session asks for one with `reconnect_datagram`.
+  void open_connections(TimePoint now, const std::string& call_name, Bytes reconnect_datagram);
   // The join is saved. Starts the periodic polls, which keep the replicas pushing rosters.
   void start_watching(TimePoint now);
   void close_connections(TimePoint now);
@@ -71,10 +75,12 @@ class ReplicaConnections final : private link::EndpointHandler {
   // The same holds for reaching a relay. Returns whether that has changed. Regaining one renews the
   // watches, because the client's NAT may have lost its state.
   bool set_has_relay(TimePoint now, bool has_relay);
-  // The replica at `source` has no session with this client, and asks for one.
-  void handle_reconnect_request(TimePoint now, const SocketAddress& source);
+  // Replaces the channels with sessions.
+  void use_own_sessions(TimePoint now);
 
   void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram);
+  // Handles what the channels have received. Call it before any timer that awaits an answer.
+  void read_channels(TimePoint now);
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const;
 
@@ -84,12 +90,19 @@ class ReplicaConnections final : private link::EndpointHandler {
   enum class State : uint8_t { kClosed, kConnecting, kHealthy, kSuspect, kFailed };
 
   struct Connection {
+    Duration get_round_trip_time() const;
+
     std::string node_name;
     SocketAddress address;
+    // It has one of these two, unless it is kClosed.
     link::Session* session = nullptr;
+    std::unique_ptr<SharedChannel> channel;
     State state = State::kClosed;
     // Whether the replica has accepted this session's token or incarnation.
     bool is_authorized = false;
+    // A member's polls on a channel have no token until one is refused, so that more fit a
+    // datagram.
+    bool omits_token = false;
     // Whether it has confirmed the watch, at this client's current address.
     bool has_watch = false;
     // Whether it has refused the directory key since its last completed handshake.
@@ -111,9 +124,16 @@ class ReplicaConnections final : private link::EndpointHandler {
   void handle_record(TimePoint now, link::Session& session, uint8_t type, ByteView record) override;
   void handle_local_migration(TimePoint now, link::Session& session) override;
 
+  void handle_channel_event(TimePoint now, size_t rank, const SharedChannel::Event& event);
+  void handle_new_session(TimePoint now, size_t rank);
+  void handle_message(TimePoint now, size_t rank, bool is_chunk, ByteView record);
+  void handle_migration(TimePoint now, size_t rank);
+  // The replica at `source` has no session with this client, and asks for one.
+  void handle_reconnect_request(TimePoint now, const SocketAddress& source);
   void handle_response(TimePoint now, size_t rank, const proto::Response& response);
   void open_connection(TimePoint now, size_t rank);
   void close_connection(TimePoint now, size_t rank);
+  void reopen_connection(TimePoint now, size_t rank);
   // The replica has sent something of its own accord, and may not hear this client.
   void handle_notification(TimePoint now, size_t rank);
   void renew_watch(TimePoint now, Connection& connection);
@@ -133,14 +153,16 @@ class ReplicaConnections final : private link::EndpointHandler {
   Duration get_retry_interval(TimePoint now) const;
   Duration get_poll_timeout(TimePoint now, size_t rank) const;
   bool has_backed_off(TimePoint now, const Connection& connection) const;
-  TimePoint draw_poll_time(TimePoint now);
+  TimePoint draw_poll_time(TimePoint now, const Connection& connection);
   size_t count_connections(State state) const;
 
   std::shared_ptr<const cluster::ClusterConfig> cluster_;
   Listener& listener_;
   Random& random_;
   link::Endpoint endpoint_;
+  SharedAccess shared_access_;
   std::string call_name_;
+  Bytes reconnect_datagram_;
   std::vector<Connection> connections_;
   bool is_watching_ = false;
   bool has_requests_ = false;

@@ -85,6 +85,7 @@ class MemoryGateway final : private gateway::Host {
                              size_t datagram_size) override {
       port_.send_datagram_batch(destination, batch, datagram_size);
     }
+    uint16_t get_local_port() const override { return port_.address.port; }
 
    private:
     MemoryGateway& gateway_;

@@ -56,6 +56,7 @@ bool LocatorPublisher::reveals_address_change(const SocketAddress& address) {
 
 void LocatorPublisher::request_address_update(TimePoint now) {
   // The directory completes locators without an address with the request's source address.
+  directory_.use_own_sessions(now);
   attachments_.clear_reflexive_address();
   if (locators_.reflexive_address)
     previous_address_ = std::exchange(locators_.reflexive_address, {});

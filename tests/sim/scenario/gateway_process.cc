@@ -27,6 +27,7 @@ class GatewayProcess::Port final : public gateway::ClusterPort {
                            size_t datagram_size) override {
     socket_.send_datagram_batch(destination, batch, datagram_size);
   }
+  uint16_t get_local_port() const override { return socket_.get_port(); }
 
  private:
   GatewayProcess& process_;

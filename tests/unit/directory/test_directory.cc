@@ -2,6 +2,7 @@
 
 #include "auth/attachment_query.h"
 #include "cluster/edit.h"
+#include "cluster/key_roles.h"
 #include "membership/placement.h"
 
 namespace listcast::directory {
@@ -198,12 +199,32 @@ std::string DirectoryTest::make_token(const std::string& identity, const std::st
                                                  get_wall_time() + lifetime, get_wall_time()});
 }
 
+TestGateway& DirectoryTest::add_gateway(const std::optional<std::string>& gateway_key) {
+  gateway = &gateways.emplace_back(network.bind(0x8000 + gateways.size()), random);
+  network.connect(gateway->port, gateway->sessions);
+  gateway->sessions.set_cluster(network.now, *config,
+                                gateway_key.value_or(cluster::list_gateway_keys(keys).front()));
+  run_for(5 * network.delay);
+  return *gateway;
+}
+
+TestClient& DirectoryTest::add_client() {
+  TestClient& client = clients.emplace_back();
+  membership::SharedAccess access;
+  if (gateway == nullptr) {
+    client.port = &network.bind(clients.size());
+  } else {
+    client.port = &network.bind(gateway->port.address.with_port(1 + clients.size()));
+    access = {&gateway->sessions, client.port->address.port, [] {}};
+  }
+  client.core = std::make_unique<membership::DirectoryClient>(config, *client.port, random, access);
+  network.connect(*client.port, *client.core);
+  return client;
+}
+
 TestClient& DirectoryTest::start_join(const std::string& token, uint64_t clock_id,
                                       uint64_t join_order) {
-  TestClient& client = clients.emplace_back();
-  client.port = &network.bind(clients.size());
-  client.core = std::make_unique<membership::DirectoryClient>(config, *client.port, random);
-  network.connect(*client.port, *client.core);
+  TestClient& client = add_client();
   client.join_id =
       client.core->join(network.now, {token,
                                       random.generate_key(),
@@ -223,10 +244,7 @@ TestClient& DirectoryTest::join(const std::string& identity, const std::string& 
 }
 
 TestClient& DirectoryTest::resume_member(const TestClient& member) {
-  TestClient& client = clients.emplace_back();
-  client.port = &network.bind(clients.size());
-  client.core = std::make_unique<membership::DirectoryClient>(config, *client.port, random);
-  network.connect(*client.port, *client.core);
+  TestClient& client = add_client();
   EXPECT_TRUE(client.core->resume(network.now, member.core->get_credentials()));
   return client;
 }
@@ -278,11 +296,15 @@ void DirectoryTest::run_for(Duration duration) {
 }
 
 size_t DirectoryTest::count_client_datagrams(Duration duration) {
-  size_t count = 0;
-  for (const TestClient& client : clients) count -= client.port->datagram_count;
+  const auto sum_counts = [this] {
+    size_t sum = 0;
+    for (const TestClient& client : clients) sum += client.port->datagram_count;
+    for (const TestGateway& host : gateways) sum += host.port.datagram_count;
+    return sum;
+  };
+  const size_t count = sum_counts();
   run_for(duration);
-  for (const TestClient& client : clients) count += client.port->datagram_count;
-  return count;
+  return sum_counts() - count;
 }
 
 bool DirectoryTest::wait_until(const std::function<bool()>& condition, Duration timeout) {

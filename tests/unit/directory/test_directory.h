@@ -9,6 +9,7 @@
 #include "cluster/generate.h"
 #include "directory/replica.h"
 #include "membership/directory_client.h"
+#include "membership/shared_sessions.h"
 #include "tests/support/memory_network.h"
 
 namespace listcast::directory {
@@ -63,6 +64,15 @@ struct TestClient {
   TimePoint peer_report_time = TimePoint::min();
 };
 
+// The directory sessions of a gateway's thread.
+struct TestGateway {
+  TestGateway(MemoryNetwork::Port& gateway_port, Random& random)
+      : port(gateway_port), sessions(port, random, [] {}) {}
+
+  MemoryNetwork::Port& port;
+  membership::SharedSessions sessions;
+};
+
 class DirectoryTest : public ::testing::Test {
  protected:
   // Starts `node_count` nodes, each in its own site, and waits until all are available.
@@ -91,6 +101,9 @@ class DirectoryTest : public ::testing::Test {
   WallTime get_wall_time() const;
   std::string make_token(const std::string& identity, const std::string& call_name = "call",
                          Duration lifetime = 1h, auth::Grants grants = {}) const;
+  // Waits until it is connected. Later clients run on it, until `gateway` changes.
+  TestGateway& add_gateway(const std::optional<std::string>& gateway_key = std::nullopt);
+  TestClient& add_client();
   TestClient& start_join(const std::string& token, uint64_t clock_id = 0, uint64_t join_order = 0);
   // Expects the join to be saved, and waits until the client watches.
   TestClient& join(const std::string& identity, const std::string& call_name = "call");
@@ -123,6 +136,8 @@ class DirectoryTest : public ::testing::Test {
   // The nodes that are started with a webhook.
   std::set<size_t> webhook_nodes;
   std::deque<TestNode> nodes;
+  std::deque<TestGateway> gateways;
+  TestGateway* gateway = nullptr;
   std::deque<TestClient> clients;
   std::set<uint32_t> isolated_hosts;
   // Returns true to drop a datagram.

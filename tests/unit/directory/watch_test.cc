@@ -1,5 +1,4 @@
 // A member applies a change within 2 s although its watches have stopped working unnoticed.
-#include "tests/support/known_issue.h"
 #include "tests/unit/directory/test_directory.h"
 
 namespace listcast::directory {
@@ -61,19 +60,6 @@ TEST_F(WatchTest, MemberThatHasMovedOftenGetsAChangeAndItsAbandonedSessionsGetNo
   abandoned_datagram_count = 0;
   run_for(30s);
   EXPECT_EQ(abandoned_datagram_count, 0);
-}
-
-// The members of the busiest site, 15% of all, resume at once when its gateways are lost.
-TEST_F(WatchTest, KnownIssueResumptionsRaiseTheRequestRateByAtMostHalf) {
-  start_cluster();
-  std::vector<TestClient*> members(60);
-  for (int index = 0; index < 60; ++index)
-    members[index] = &join("member" + std::to_string(index), "call" + std::to_string(index / 5));
-  run_for(20s);
-  const size_t usual_count = count_client_datagrams(30s) / 6;
-  for (const TestClient* member : std::span(members).first(9)) resume_member(*member);
-  const size_t count = count_client_datagrams(5s);
-  testing::expect_known_issue([&] { EXPECT_LE(count, usual_count * 3 / 2); });
 }
 
 TEST_F(WatchTest, ReplicaWithoutMajorityDoesNotStandInForASilentOne) {

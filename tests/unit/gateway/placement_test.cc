@@ -145,6 +145,7 @@ class PingHost final : public UnusedHost {
 
  private:
   struct Port final : ClusterPort {
+    uint16_t get_local_port() const override { return 0; }
     explicit Port(PingHost& owner) : host(owner) {}
     void send_datagram_batch(const SocketAddress& destination, ByteView, size_t) override {
       host.destinations.push_back(destination);
