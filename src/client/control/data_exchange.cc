@@ -89,7 +89,7 @@ void DataExchange::handle_frame(TimePoint now, const Peer& peer, const std::stri
     channel.needs_acknowledgement = true;
     channel.is_request_repeated |= frame.reliable().is_repeated();
     next_deadline_ = std::min(next_deadline_, now + kAcknowledgementDelay);
-  } else if (frame.has_lossy()) {
+  } else if (frame.has_lossy() && frame.lossy().receiver_epoch() == epoch_) {
     channel.receiver.handle_fragment(frame.lossy());
   }
   if (channel.receiver.has_message()) readable_senders_.insert(peer.member.id);
@@ -209,9 +209,10 @@ void DataExchange::complete_messages(const std::vector<uint64_t>& ids,
 bool DataExchange::send_fragment(TimePoint now, const Peer& peer, Channel& channel) {
   // Until then, either end may still be attaching.
   if (!peer.channel.has_peer_state()) return false;
-  const std::optional<proto::DataFrame> frame =
+  std::optional<proto::DataFrame> frame =
       channel.sender.poll_frame(now, peer.channel.get_round_trip_time());
   if (!frame) return false;
+  if (frame->has_lossy()) frame->mutable_lossy()->set_receiver_epoch(peer.channel.get_peer_epoch());
   const size_t size = transmit_frame(now, peer, *frame, frame->reliable().is_repeated());
   get_scheduler(peer).byte_budget.consume(now, std::max(size + kPacketOverhead, kMinFragmentCost));
   return true;

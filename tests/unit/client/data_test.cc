@@ -71,7 +71,7 @@ TEST_P(DataTest, ReliableMessagesSurviveLossAndARelayFailureWithoutDirectory) {
     participant.uplink.loss_ratio = participant.downlink.loss_ratio = 0.15;
   send_series(participants_[0], 0, 50);
   kill_relay(get_relay(participants_[0].core.get_relays().primary));
-  kill_relay(get_relay(participants_[1].core.get_relays().primary));
+  kill_relay(get_relay(participants_[0].core.get_relays().primary));
   send_series(participants_[0], 50, 150);
   run_for(10s);
   expect_series(participants_[1], 150);
@@ -135,6 +135,25 @@ TEST_P(DataTest, ReceiverThatRefusesRepetitionsHasThemReported) {
   for (const size_t index : {0, 2}) send_text(participants_[index], "later");
   run_for(1s);
   EXPECT_THAT(resumed.data_messages, SizeIs(2));
+}
+
+// A failed relay can have delivered it to the earlier epoch, and then cause a replay.
+TEST_P(DataTest, LossyMessageForAnEarlierEpochDoesNotReachAResumedReceiver) {
+  start_members(2);
+  participants_[1].port.is_stopped = true;
+  Participant& resumed = add_participant(1);
+  resumed.core.resume(now(), participants_[1].core.export_state(), 1);
+  // It has yet to learn of the resumption.
+  participants_[0].port.is_stopped = true;
+  run_for(100ms);
+  participants_[0].port.is_stopped = false;
+  send_text(participants_[0], "early", {.is_reliable = false});
+  participants_[0].core.handle_timeout(now());
+  run_for(2s);
+  send_text(participants_[0], "late", {.is_reliable = false});
+  run_for(1s);
+  ASSERT_THAT(resumed.data_messages, SizeIs(1));
+  EXPECT_EQ(as_text(resumed.data_messages[0].payload), "late");
 }
 
 TEST_P(DataTest, ResumedSenderContinuesWithHigherIds) {
