@@ -89,11 +89,15 @@ void CallMember::converge_source_filter() {
 void CallMember::converge_video_preferences() {
   layer_count_ = video_.get_layer_count();
   std::map<std::string, VideoPreference> preferences;
+  std::set<uint32_t> thumbnail_member_ids;
   for (const MemberInfo& member : core_.get_roster().members) {
     if (member.member_id == member_id_) continue;
     VideoPreference& preference = preferences[member.identity];
-    if (desired_state_ && desired_state_->members.contains(member.member_id))
-      preference = desired_state_->members.at(member.member_id).video_preference;
+    if (desired_state_ && desired_state_->members.contains(member.member_id)) {
+      const MemberState& state = desired_state_->members.at(member.member_id);
+      preference = state.video_preference;
+      if (state.is_thumbnail) thumbnail_member_ids.insert(member.member_id);
+    }
     // Video that its sender stops saves its reception too.
     if (layer_count_ == 0) {
       preference.is_enabled = false;
@@ -109,6 +113,7 @@ void CallMember::converge_video_preferences() {
       core_.set_video_preference(now_, identity, preference);
   }
   video_preferences_ = std::move(preferences);
+  connection_.set_thumbnail_members(std::move(thumbnail_member_ids));
 }
 
 void CallMember::handle_timeout(TimePoint now) {

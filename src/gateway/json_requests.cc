@@ -105,7 +105,8 @@ StateRequest read_state(const json& message) {
         {read_flag(entry, "video_enabled", true),
          read_integer<uint8_t>(entry, "max_layer", UINT8_MAX),
          read_integer<uint8_t>(entry, "priority", 0)},
-        read_integer<uint32_t>(entry, "received_sequence", 0)};
+        read_integer<uint32_t>(entry, "received_sequence", 0),
+        read_flag(entry, "thumbnail", false)};
   }
   for (const json& entry : get_list(message, "messages", kMaxMessagesPerState)) {
     state.messages.push_back({read_integer<uint32_t>(entry, "sequence"),

@@ -94,6 +94,8 @@ struct AnswerAppliedRequest {};
 struct MemberState {
   VideoPreference video_preference;
   uint32_t received_sequence = 0;
+  // See webrtc::PeerConnection::set_thumbnail_members.
+  bool is_thumbnail = false;
 };
 
 struct OutgoingMessage {

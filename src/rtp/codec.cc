@@ -50,6 +50,12 @@ ByteView skip_vp8_descriptor(ByteView payload) {
   return reader.is_valid() ? reader.read_remainder() : ByteView();
 }
 
+TemporalLayer read_vp8_temporal_layer(ByteView payload) {
+  const size_t size = get_vp8_descriptor_size(payload);
+  if (size < 3 || (payload[1] & 0x20) == 0) return {};                                     // T
+  return {static_cast<uint8_t>(payload[size - 1] >> 6), (payload[size - 1] & 0x20) != 0};  // TID, Y
+}
+
 FrameType classify_vp8_payload(ByteView payload) {
   ByteReader reader(payload);
   const uint8_t descriptor = read_vp8_descriptor(reader);

@@ -21,6 +21,12 @@ size_t get_vp8_descriptor_size(ByteView payload);
 ByteView skip_vp8_descriptor(ByteView payload);
 // Returns 0 unless `payload` starts a keyframe.
 uint64_t read_vp8_pixel_count(ByteView payload);
+struct TemporalLayer {
+  uint8_t index = 0;
+  // The frame refers only to the lowest layer.
+  bool is_switching_point = false;
+};
+TemporalLayer read_vp8_temporal_layer(ByteView payload);
 // RFC 6184, packetization modes 0 and 1.
 FrameType classify_h264_payload(ByteView payload);
 

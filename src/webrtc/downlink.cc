@@ -103,6 +103,11 @@ void Downlink::handle_report(TimePoint now, LossCount loss) {
   update_pacing_rate(now);
 }
 
+void Downlink::handle_nack(TimePoint now, uint64_t packet_count) {
+  report_estimator_.handle_report(now, {packet_count, 1});
+  update_pacing_rate(now);
+}
+
 void Downlink::handle_receiver_estimate(TimePoint now, double bits_per_second) {
   report_estimator_.handle_receiver_estimate(now, bits_per_second);
   update_pacing_rate(now);
@@ -225,7 +230,7 @@ void Downlink::record_transmission(TimePoint now, const PaddedPacket& entry) {
   }
   if (packet.get_form() == OutgoingPacket::Form::kSrtp) copy_end_time_ = now + kMaxCopyReportDelay;
   const uint32_t size = packet.get_size() + entry.padding_size + kPacketOverhead;
-  if (!has_feedback()) report_estimator_.add_sent_bytes(size);
+  if (!has_feedback()) report_estimator_.add_sent_bytes(now, size);
   if (!packet.has_transport_sequence()) return;
   ++sent_count_;
   packet.set_transport_sequence(next_sequence_++);

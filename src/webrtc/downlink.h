@@ -48,6 +48,9 @@ class Downlink {
   bool has_feedback() const { return round_trip_time_.has_value(); }
   // Both are for a receiver without transport-wide feedback. See ReportEstimator.
   void handle_report(TimePoint now, LossCount loss);
+  // For a packet's first NACK, which follows `packet_count` others of its stream without one.
+  // GStreamer sends no reports while it sends those.
+  void handle_nack(TimePoint now, uint64_t packet_count);
   void handle_receiver_estimate(TimePoint now, double bits_per_second);
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const;

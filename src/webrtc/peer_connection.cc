@@ -43,6 +43,7 @@ std::string PeerConnection::apply_offer(const Offer& offer,
       offer.fingerprint != remote_fingerprint_) {
     throw SdpError("the fingerprint has changed; a new RTCPeerConnection needs a new WebSocket");
   }
+  if (!offer.transport_defect.empty()) throw SdpError(std::string(offer.transport_defect));
   for (const std::string& mid : published_mids) {
     if (!offer.get_section(mid).can_send)
       throw SdpError(fmt::format("section {} does not send", mid));
@@ -167,7 +168,14 @@ void PeerConnection::update_senders(const Offer& offer,
         mid, std::make_unique<SendStream>(offer.get_section(mid), ssrc, downlink_, counters_),
         format_stream_id(source, options)};
     senders_[source].stream->set_accepts_duplicates(options.accepts_duplicates);
+    senders_[source].stream->set_thumbnail(thumbnail_member_ids_.contains(source.member_id));
   }
+}
+
+void PeerConnection::set_thumbnail_members(std::set<uint32_t> member_ids) {
+  thumbnail_member_ids_ = std::move(member_ids);
+  for (const auto& [source, sender] : senders_)
+    sender.stream->set_thumbnail(thumbnail_member_ids_.contains(source.member_id));
 }
 
 void PeerConnection::remove_ended_streams(const Offer& offer) {
@@ -223,7 +231,7 @@ void PeerConnection::handle_rtp(TimePoint arrival_time, const rtp::Packet& packe
     feedback_time_ = std::min(feedback_time_, now_ + kFeedbackInterval);
     if (arrivals_.is_half_full()) send_transport_feedback();
   }
-  const std::optional<LayerId> layer = learn_stream_name(packet.ssrc, mid, rid);
+  const std::optional<LayerId> layer = learn_stream_name(packet, mid, rid);
   if (layer) update_activity(*layer, packet);
   if (layer && now_ - arrival_time > kMaxAudioReadDelay &&
       layer->receiver->section.formats.front().codec->kind == TrackKind::kAudio) {
@@ -236,17 +244,27 @@ void PeerConnection::handle_rtp(TimePoint arrival_time, const rtp::Packet& packe
   }
 }
 
-std::optional<PeerConnection::LayerId> PeerConnection::learn_stream_name(uint32_t ssrc,
+std::optional<PeerConnection::LayerId> PeerConnection::learn_stream_name(const rtp::Packet& packet,
                                                                          std::string_view mid,
                                                                          std::string_view rid) {
-  StreamName& name = stream_names_[ssrc];
+  StreamName& name = stream_names_[packet.ssrc];
   if (name.layer && (mid.empty() || mid == name.mid) && (rid.empty() || rid == name.rid))
     return name.layer;
   if (!mid.empty()) name.mid = mid;
   if (!rid.empty()) name.rid = rid;
   for (const auto& [receiver_mid, receiver] : receivers_) {
-    if (name.mid.empty() && std::ranges::count(receiver.section.ssrcs, ssrc) > 0)
+    if (name.mid.empty() && std::ranges::count(receiver.section.ssrcs, packet.ssrc) > 0)
       name.mid = receiver_mid;
+  }
+  // RFC 8843, section 9.2: the last resort is a payload type that only one section has.
+  const auto has_payload_type = [&](const auto& entry) {
+    const PayloadFormat& format = entry.second.section.formats.front();
+    return packet.payload_type == format.payload_type ||
+           packet.payload_type == format.rtx_payload_type;
+  };
+  if (name.mid.empty() && extension_ids_.mid == 0 &&
+      std::ranges::count_if(receivers_, has_payload_type) == 1) {
+    name.mid = std::ranges::find_if(receivers_, has_payload_type)->first;
   }
   return name.layer = find_layer(name);
 }

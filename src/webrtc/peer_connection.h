@@ -76,6 +76,8 @@ class PeerConnection {
   // The browser has applied the last answer. New subscriptions start only now: a browser discards a
   // packet that overtakes the answer, or guesses its section.
   void confirm_answer();
+  // The browser shows their videos so small that half of the frames suffice.
+  void set_thumbnail_members(std::set<uint32_t> member_ids);
   // Of the offers. The DTLS handshake has to check it.
   const std::string& get_remote_fingerprint() const { return remote_fingerprint_; }
   // Takes the place of the endpoint that has made the handshake. It precedes the first offer. No
@@ -167,7 +169,7 @@ class PeerConnection {
   void handle_rtp(TimePoint arrival_time, const rtp::Packet& packet);
   void handle_rtcp(TimePoint arrival_time, const rtp::RtcpContent& content);
   // `mid` and `rid` are empty if the packet lacks them.
-  std::optional<LayerId> learn_stream_name(uint32_t ssrc, std::string_view mid,
+  std::optional<LayerId> learn_stream_name(const rtp::Packet& packet, std::string_view mid,
                                            std::string_view rid);
   std::optional<LayerId> find_layer(const StreamName& name);
   void update_activity(LayerId layer, const rtp::Packet& packet);
@@ -206,6 +208,7 @@ class PeerConnection {
   std::vector<SendStream*> video_streams_;
   uint32_t feedback_ssrc_ = 2;
   uint32_t last_send_ssrc_ = 1000;
+  std::set<uint32_t> thumbnail_member_ids_;
   uint32_t last_received_ssrc_ = 0;
 
   // Absent until there has been a limit.

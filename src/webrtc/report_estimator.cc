@@ -27,16 +27,13 @@ constexpr double kMaxLimitBitsPerSecond = 15e6;
 void ReportEstimator::handle_report(TimePoint now, LossCount loss) {
   loss_.packet_count += loss.packet_count;
   loss_.lost_count += loss.lost_count;
-  if (now - start_time_ < kMinInterval || loss_.packet_count == 0) return;
+  if (start_time_ > now - kMinInterval || loss_.packet_count == 0) return;
   const TimePoint start_time = std::exchange(start_time_, now);
   const double seconds = to_seconds(now - start_time);
   const double loss_ratio = 1.0 * loss_.lost_count / loss_.packet_count;
   send_rate_ = 8.0 * std::exchange(sent_bytes_, 0) / seconds;
   const bool has_enough_packets = std::exchange(loss_, {}).packet_count >= kMinPacketCount;
-  // The first interval has no known start.
-  if (start_time == TimePoint{}) {
-    send_rate_ = 0;
-  } else if (loss_ratio > kCongestionLossRatio) {
+  if (loss_ratio > kCongestionLossRatio) {
     if (has_enough_packets && start_time >= decrease_time_ + kSettlingDuration)
       lower_rate(now, congestion::kFillRatio * (1 - loss_ratio) * send_rate_);
   } else if (rate_ && loss_ratio < kCleanLossRatio && now >= decrease_time_ + trial_delay_) {

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <set>
 #include <utility>
 
 namespace listcast::webrtc {
@@ -158,7 +159,7 @@ void select_h264_formats(std::vector<PayloadFormat>& formats) {
   formats.erase(std::unique(first, last, has_same_profile), last);
 }
 
-std::vector<PayloadFormat> read_formats(const Description& media) {
+std::vector<PayloadFormat> read_formats(const Description& media, std::string_view h264_mode) {
   std::array<std::string_view, 128> encodings;
   std::array<std::string_view, 128> parameters;
   for (const auto& [_, type, value] : media.list_attributes("rtpmap")) {
@@ -174,17 +175,19 @@ std::vector<PayloadFormat> read_formats(const Description& media) {
   for (const std::string_view text : media.formats) {
     const uint8_t type = parse_payload_type(text);
     const auto* codec = std::ranges::find_if(rtp::kCodecs, [&](const rtp::Codec& candidate) {
-      return equals_ignoring_case(encodings[type], candidate.rtp_map);
+      // GStreamer can omit the number of channels.
+      return equals_ignoring_case(encodings[type], candidate.rtp_map) ||
+             (candidate.kind == TrackKind::kAudio &&
+              equals_ignoring_case(fmt::format("{}/2", encodings[type]), candidate.rtp_map));
     });
     if (codec == rtp::kCodecs.end()) continue;
     PayloadFormat format{codec, type, rtx_payload_types[type], std::string(parameters[type])};
     if (codec->has_parameter_sets) {
       const uint16_t profile_id = read_profile_id(format.parameters);
       format.profile = rtp::classify_h264_profile(profile_id >> 8, profile_id);
-      if (format.profile == rtp::H264Profile::kOther ||
-          find_parameter(format.parameters, "packetization-mode") != "1") {
+      const std::string_view mode = find_parameter(format.parameters, "packetization-mode");
+      if (format.profile == rtp::H264Profile::kOther || (mode.empty() ? "0" : mode) != h264_mode)
         continue;
-      }
     } else if (std::ranges::count(formats, codec, &PayloadFormat::codec) > 0) {
       continue;
     }
@@ -219,6 +222,8 @@ std::string describe_first_format(const Description& media, const std::string& f
       if (type == first_format) text += fmt::format("a={}:{} {}\r\n", name, type, value);
     }
   }
+  for (const auto& [_, port, value] : media.list_attributes("sctpmap"))
+    text += fmt::format("a=sctpmap:{} {}\r\n", port, value);
   if (media.has_attribute("sctp-port")) text += "a=sctp-port:5000\r\n";
   return text;
 }
@@ -237,7 +242,12 @@ MediaSection read_section(const Description& media, const ExtensionIds& session_
   section.measures_round_trip = std::ranges::any_of(
       media.list_attributes("rtcp-xr"),
       [](const Attribute& attribute) { return attribute.key.starts_with("rcvr-rtt"); });
-  section.formats = read_formats(media);
+  section.formats = read_formats(media, "1");
+  if (section.formats.empty() && section.can_send) {
+    // H.264 in mode 0 is valid in mode 1, but not the reverse.
+    section.formats = read_formats(media, "0");
+    section.can_receive &= section.formats.empty();
+  }
   std::erase_if(section.formats, [&](const PayloadFormat& format) {
     return (format.codec->kind == TrackKind::kAudio) != (section.media == "audio");
   });
@@ -253,6 +263,10 @@ MediaSection read_section(const Description& media, const ExtensionIds& session_
     throw SdpError(fmt::format("section {} has {} simulcast layers; the limit is {}", section.mid,
                                section.rids.size(), max_layer_count));
   }
+  for (const Attribute& group : media.list_attributes("ssrc-group")) {
+    if (group.key == "SIM" && section.rids.empty())
+      throw SdpError(fmt::format("section {} has simulcast layers without RIDs", section.mid));
+  }
   for (const Attribute& attribute : media.list_attributes("msid"))
     section.track_id = attribute.value;
   for (const Attribute& attribute : media.list_attributes("ssrc")) {
@@ -267,6 +281,20 @@ void read_fingerprint(const Description& description, Offer& offer) {
       offer.fingerprint = absl::AsciiStrToUpper({value.data(), value.size()});
     }
   }
+}
+
+// Returns why the gateway's one transport, as the DTLS server, cannot answer, or an empty string.
+std::string_view find_transport_defect(const std::vector<Description>& descriptions) {
+  std::set<std::string_view> username_fragments;
+  for (const Description& description : descriptions) {
+    for (const Attribute& attribute : description.attributes) {
+      if (attribute.name == "ice-ufrag") username_fragments.insert(attribute.key);
+      if (attribute.name == "setup" && attribute.key == "passive")
+        return "the offer has a=setup:passive; expected actpass or active";
+    }
+  }
+  if (username_fragments.size() <= 1 || descriptions.front().has_attribute("group")) return "";
+  return "the offer has several transports; set the bundle policy to max-bundle";
 }
 
 std::string format_payload(const PayloadFormat& format, const MediaSection& section) {
@@ -378,7 +406,7 @@ Offer parse_offer(const std::string& text) {
   const std::vector<Description> descriptions = split_descriptions(text);
   if (descriptions.size() == 1)
     throw SdpError(fmt::format("expected 1 to {} media sections, found 0", kMaxSectionCount));
-  Offer offer;
+  Offer offer{.transport_defect = find_transport_defect(descriptions)};
   read_fingerprint(descriptions.front(), offer);
   read_extension_ids(descriptions.front(), offer.extension_ids);
   const ExtensionIds session_extension_ids = offer.extension_ids;
@@ -410,6 +438,11 @@ std::string format_answer(const Offer& offer, std::span<const SectionAnswer> ans
     if (!is_used && (section.is_stopped || !bundle.empty())) {
       sections += fmt::format("m={} 0 {} {}\r\nc=IN IP4 0.0.0.0\r\na=mid:{}\r\na=inactive\r\n",
                               section.media, section.protocol, section.first_format, section.mid);
+      // aiortc refuses an answer in which any section lacks these.
+      if (!section.is_stopped && !is_offer) {
+        sections += "a=setup:passive\r\n" + section.first_format_attributes;
+        if (section.media != "application") sections += "a=rtcp-mux\r\n";
+      }
       continue;
     }
     sections += format_section(section, answers[index], is_offer ? "actpass" : "passive");

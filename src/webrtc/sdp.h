@@ -62,6 +62,8 @@ struct Offer {
   // Of all sections together.
   ExtensionIds extension_ids;
   std::vector<MediaSection> sections;
+  // Why no connection could follow an answer, or empty. It has static storage.
+  std::string_view transport_defect;
 
   // Throws SdpError if there is no such section, or it is rejected.
   const MediaSection& get_section(std::string_view mid) const;

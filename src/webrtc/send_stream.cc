@@ -186,7 +186,10 @@ void SendStream::count_dropped_packet() {
 
 void SendStream::send_media(TimePoint now, rtp::Packet& packet, const Payload& storage,
                             const Format& format) {
-  if (!sequence_offset_) sequence_offset_ = rtp::kMaxSequenceStep - packet.sequence;
+  if (!sequence_offset_) {
+    sequence_offset_ = rtp::kMaxSequenceStep - packet.sequence;
+    input_sequence_ = packet.sequence;
+  }
   const auto step =
       static_cast<int16_t>(packet.sequence - std::exchange(input_sequence_, packet.sequence));
   upstream_gap_count_ += std::max(step - 1, 0);
@@ -200,6 +203,10 @@ void SendStream::send_media(TimePoint now, rtp::Packet& packet, const Payload& s
   const size_t descriptor_size = format.codec->classify_payload == rtp::classify_vp8_payload
                                      ? rtp::get_vp8_descriptor_size(packet.payload)
                                      : 0;
+  if (descriptor_size > 0 && !temporal_filter_.admit_packet(packet)) {
+    --*sequence_offset_;
+    return;
+  }
   const uint8_t descriptor = packet.payload.front() & ~kVp8ExtensionBit;
   const ByteView prefix(&descriptor, descriptor_size > 0 ? 1 : 0);
   packet.payload = packet.payload.subspan(descriptor_size);
@@ -240,9 +247,10 @@ void SendStream::send_audio(TimePoint now, rtp::Packet& packet, const Payload& s
     }
   }
   SharedPacket outgoing = create_packet(packet, {}, storage);
-  if (!format.red_payload_type && accepts_duplicates_ && loss_level != Downlink::LossLevel::kNone &&
+  if (!format.red_payload_type && accepts_duplicates_ && downlink_.has_feedback() &&
+      loss_level != Downlink::LossLevel::kNone &&
       downlink_.try_add_duplicate(now, *outgoing, kPriority)) {
-    // A jitter buffer discards the second packet of a timestamp.
+    // A browser discards the second packet of a timestamp. GStreamer would play both.
     ++packet.sequence;
     ++*sequence_offset_;
     outgoing->duplicate = create_packet(packet, {}, storage);
@@ -271,15 +279,11 @@ void SendStream::update_rotation(const rtp::Packet& packet, bool is_keyframe) {
 }
 
 LossCount SendStream::handle_reception_report(const rtp::ReceptionReport& report) {
-  const auto previous = std::exchange(last_reception_report_, report);
-  if (!previous) {
-    upstream_gap_count_ = 0;
-    return {};
-  }
+  const rtp::ReceptionReport previous = std::exchange(last_reception_report_, report);
   const auto packet_count = std::clamp<int32_t>(
-      static_cast<int32_t>(report.highest_sequence - previous->highest_sequence), 0, INT16_MAX);
+      static_cast<int32_t>(report.highest_sequence - previous.highest_sequence), 0, INT16_MAX);
   const auto missing_count = std::clamp<int32_t>(
-      static_cast<int32_t>(report.lost_count - previous->lost_count), 0, packet_count);
+      static_cast<int32_t>(report.lost_count - previous.lost_count), 0, packet_count);
   const uint32_t gap_count = std::min<uint32_t>(upstream_gap_count_, missing_count);
   upstream_gap_count_ -= gap_count;
   return {packet_count - gap_count, missing_count - gap_count};
@@ -343,6 +347,10 @@ bool SendStream::retransmit_packet(TimePoint now, HistoryEntry& entry) {
   if (downlink_.get_loss_level() == Downlink::LossLevel::kHigh &&
       downlink_.try_add_duplicate(now, *copy, Downlink::Priority::kRetransmission)) {
     copy->duplicate = create_retransmission(entry);
+  }
+  if (entry.retransmission_count == 0 && !downlink_.has_feedback()) {
+    const uint16_t count = newest_sequence_ - std::exchange(nack_sequence_, newest_sequence_);
+    downlink_.handle_nack(now, count);
   }
   entry.last_retransmission = copy;
   ++entry.retransmission_count;

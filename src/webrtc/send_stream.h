@@ -4,6 +4,7 @@
 #include "rtp/outbound_translator.h"
 #include "rtp/red.h"
 #include "rtp/source_packet.h"
+#include "rtp/temporal_filter.h"
 #include "webrtc/downlink.h"
 #include "webrtc/sdp.h"
 
@@ -53,6 +54,7 @@ class SendStream {
   // keyframe of the static source would cause the next such PLI.
   bool is_idle_picture_loss(TimePoint now) const;
   void set_accepts_duplicates(bool accepts_duplicates) { accepts_duplicates_ = accepts_duplicates; }
+  void set_thumbnail(bool is_thumbnail) { temporal_filter_.set_enabled(is_thumbnail); }
   // Returns null without RTX or transport-wide feedback.
   SharedPacket create_padding();
   bool has_notices() const { return has_notice_; }
@@ -139,6 +141,7 @@ class SendStream {
   uint64_t consecutive_packet_count_ = 0;
   // Among this many, none has left `history_` before it reached the browser.
   uint64_t unexpired_packet_count_ = 0;
+  rtp::TemporalFilter temporal_filter_;
   std::deque<HistoryEntry> history_;
   // The elements that every packet has.
   rtp::ExtensionWriter base_extension_;
@@ -146,9 +149,12 @@ class SendStream {
 
   Counters& counters_;
   uint16_t rtx_sequence_ = 0;
+  // The newest at the last NACK.
+  uint16_t nack_sequence_ = rtp::kMaxSequenceStep;
   rtp::RedEncoder red_encoder_;
   rtp::KeyframeBackoff keyframe_backoff_;
-  std::optional<rtp::ReceptionReport> last_reception_report_;
+  // GStreamer reports only every 5 s, so the first report has to count too.
+  rtp::ReceptionReport last_reception_report_{.highest_sequence = rtp::kMaxSequenceStep - 1};
   bool has_decoding_problem_ = false;
   // Of the last frame.
   int rotation_ = 0;

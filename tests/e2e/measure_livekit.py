@@ -154,11 +154,33 @@ SUM_STATISTIC_SCRIPT = """
         .reduce((sum, entry) => sum + (entry[values[1]] ?? 0), 0);"""
 
 
-@pytest.fixture(scope="module")
-def camera_file(tmp_path_factory):
+# Of each stream that a member receives.
+LIST_STREAMS_SCRIPT = """
+    const reports = await Promise.all(connections.map((each) => each.getStats()));
+    return Object.fromEntries(reports.flatMap((report) => [...report.values()])
+        .filter(({ type }) => type === "inbound-rtp").map((entry) => [entry.ssrc, entry]));"""
+
+
+def describe_streams(start_streams, end_streams, seconds):
+    lines = []
+    for ssrc, stream in end_streams.items():
+        payload, header, packet_rate, frame_rate = (
+            (stream.get(name, 0) - start_streams.get(ssrc, {}).get(name, 0)) / seconds
+            for name in ("bytesReceived", "headerBytesReceived", "packetsReceived", "framesDecoded")
+        )
+        lines.append(
+            f"  {stream.get('frameHeight', 'audio')}: payload {payload / 125:.0f}, headers and "
+            f"padding {header / 125:.0f} kbit/s; {packet_rate:.0f} packets/s, {frame_rate:.0f} fps"
+        )
+    return "\n".join(sorted(lines))
+
+
+@pytest.fixture(scope="module", params=[10, 20], ids="{}fps".format)
+def camera_file(request, tmp_path_factory):
     """Its noise makes the encoders use their whole bit rates, as a real camera does."""
     file = tmp_path_factory.mktemp("camera") / "camera.y4m"
-    source = "testsrc2=size=1280x720:rate=10:duration=3,noise=alls=6:allf=t,format=yuv420p"
+    source = f"testsrc2=size=1280x720:rate={request.param}:duration=3"
+    source += ",noise=alls=6:allf=t,format=yuv420p"
     subprocess.run(["ffmpeg", "-v", "error", "-f", "lavfi", "-i", source, file], check=True)
     return file
 
@@ -194,7 +216,7 @@ def start_tiled_call(make_cluster, packages, camera_file, kind, member_count):
         yield members
 
 
-@pytest.mark.parametrize("member_count", [5, 8])
+@pytest.mark.parametrize("member_count", [5, 6, 8])
 @pytest.mark.parametrize("kind", ["previous", "own", "livekit"])
 def test_egress(make_cluster, livekit_packages, camera_file, kind, member_count):
     with start_tiled_call(make_cluster, livekit_packages, camera_file, kind, member_count) as call:
@@ -206,12 +228,13 @@ def test_egress(make_cluster, livekit_packages, camera_file, kind, member_count)
             )
 
         time.sleep(20)
-        start = sample_call()
+        start, start_streams = sample_call(), call[-1].run_script(LIST_STREAMS_SCRIPT)
         time.sleep(10)
         seconds, *byte_counts = (later - earlier for earlier, later in zip(start, sample_call()))
         egress, upload = (8 * count / seconds / member_count / 1000 for count in byte_counts)
         heights = call[-1].run_script("return Object.values(tiles).map((e) => e.videoHeight)")
         print(f"{kind}, {member_count}: egress {egress:.0f}, upload {upload:.0f} kbit/s; {heights}")
+        print(describe_streams(start_streams, call[-1].run_script(LIST_STREAMS_SCRIPT), seconds))
 
 
 @pytest.mark.parametrize("kind", ["own", "livekit"])

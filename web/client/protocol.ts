@@ -94,6 +94,7 @@ export interface DesiredState {
     received_sequence: number;
     video_enabled?: boolean;
     max_layer?: number;
+    thumbnail?: boolean;
     priority?: number;
   }[];
   roster_version: number;

@@ -8,7 +8,7 @@ import type {
 } from "./protocol.js";
 import { ReceiverOverlap } from "./receiver_overlap.js";
 import { RotatedVideo } from "./rotated_video.js";
-import { VideoDemandObserver } from "./video_demand.js";
+import { THUMBNAIL_LAYER, VideoDemandObserver } from "./video_demand.js";
 import type { VideoDemand } from "./video_demand.js";
 
 function getSource({ kind, label }: TrackDescription): string {
@@ -248,7 +248,8 @@ export class RemoteParticipant {
       member_id: this.memberId,
       received_sequence: receivedSequence,
       video_enabled: enabled ?? (isHidden ? false : undefined),
-      max_layer: maxLayer ?? (Number.isFinite(layer) ? layer : undefined),
+      max_layer: maxLayer ?? (Number.isFinite(layer) ? Math.max(layer, 0) : undefined),
+      thumbnail: (maxLayer == null && layer === THUMBNAIL_LAYER) || undefined,
       priority: priority ?? undefined,
     };
   }

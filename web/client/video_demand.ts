@@ -1,6 +1,10 @@
 // The widest picture, in CSS pixels, that each of the lower simulcast layers is used for.
 const MAX_LAYER_WIDTHS = [400, 800];
 const ASPECT_RATIO = 16 / 9;
+// Up to this height, half of the lowest layer's frames suffice.
+const MAX_THUMBNAIL_HEIGHT = 120;
+/** Ranks below all layers. */
+export const THUMBNAIL_LAYER = -1;
 // The size of a video element that has neither a picture nor a style.
 const DEFAULT_SIZE = { width: 300, height: 150 };
 // Video returns only with a keyframe, so it continues while a user scrolls past it.
@@ -20,6 +24,7 @@ function selectLayer(element: HTMLVideoElement): number {
     clientHeight === (videoHeight || DEFAULT_SIZE.height);
   if (hasIntrinsicSize || !element.isConnected) return Infinity;
   const width = Math.min(clientWidth, ASPECT_RATIO * clientHeight);
+  if (clientHeight <= MAX_THUMBNAIL_HEIGHT) return THUMBNAIL_LAYER;
   const layer = MAX_LAYER_WIDTHS.findIndex((maxWidth) => width <= maxWidth);
   return layer < 0 ? Infinity : layer;
 }

@@ -76,7 +76,7 @@ LiveKitSignaling::LiveKitSignaling(std::shared_ptr<http::WebSocket> websocket,
     end_session(lk::LeaveRequest::RECONNECT, lk::STATE_MISMATCH);
   } else {
     state_ = State::kAwaitingSyncState;
-    is_continuing_ = awaits_sync_state_ = true;
+    is_continuing_ = awaits_sync_state_ = accepts_sync_state_ = true;
     view_.mark_resumed({token_.state.roster_version(),
                         {token_.state.track_hashes().begin(), token_.state.track_hashes().end()}});
     lk::ReconnectResponse response;

@@ -49,6 +49,8 @@ class LiveKitSignaling final : public SignalingSession {
   void handle_early_offer();
   void handle_answer(const lk::SessionDescription& answer);
   void handle_add_track(const lk::AddTrackRequest& request);
+  // For tracks that have followed their offer.
+  void apply_publications(Publications publications);
   void handle_metadata(const lk::UpdateParticipantMetadata& request);
   void handle_permission(const lk::SubscriptionPermission& request);
   void resume_membership();
@@ -122,6 +124,8 @@ class LiveKitSignaling final : public SignalingSession {
   // From a reconnection until the client's next offer, and until its SyncState.
   bool is_continuing_ = false;
   bool awaits_sync_state_ = false;
+  // Unlike that, an offer does not end this.
+  bool accepts_sync_state_ = false;
   // When the state kAwaitingSyncState ends without a request.
   TimePoint resumption_time_ = kNever;
   // The latest that has overtaken the SyncState, with which Flutter's SDK sends it concurrently.

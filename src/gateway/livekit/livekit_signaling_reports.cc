@@ -75,9 +75,9 @@ void LiveKitSignaling::submit_state() {
     if (track.info.muted() || restricts_subscribers_) state.muted_labels.insert(track.label);
   }
   for (const ParticipantDescription& participant : view_.list_participants()) {
-    state.members[participant.member_id] = {
-        subscriptions_.get_video_preference(participant.member_id),
-        received_sequences_[participant.member_id]};
+    const uint32_t id = participant.member_id;
+    state.members[id] = subscriptions_.describe_video_demand(id);
+    state.members[id].received_sequence = received_sequences_[id];
   }
   state.details = encode_details(describe_own_tracks());
   add_request(std::move(state));

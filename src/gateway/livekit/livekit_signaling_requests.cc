@@ -107,12 +107,7 @@ void LiveKitSignaling::handle_add_track(const lk::AddTrackRequest& request) {
     std::optional<Publications> publications = publications_.bind_late_tracks();
     *response.mutable_track() = track.info;
     send_response(&lk::SignalResponse::mutable_track_published, std::move(response));
-    if (!publications) return;
-    LocalTracks& tracks =
-        get_owner().get_media_connection(ConnectionRole::kUplink).get_local_tracks();
-    tracks.set_publications(std::move(*publications));
-    tracks.update_tracks(now_, core);
-    report_started_tracks();
+    if (publications) apply_publications(std::move(*publications));
   } catch (const SignalingError& error) {
     publications_.remove_track(sid);
     refuse_request(refusal,
@@ -120,6 +115,14 @@ void LiveKitSignaling::handle_add_track(const lk::AddTrackRequest& request) {
                                                          : lk::RequestResponse::UNSUPPORTED_TYPE,
                    error.what());
   }
+}
+
+void LiveKitSignaling::apply_publications(Publications publications) {
+  LocalTracks& tracks =
+      get_owner().get_media_connection(ConnectionRole::kUplink).get_local_tracks();
+  tracks.set_publications(std::move(publications));
+  tracks.update_tracks(now_, *get_owner().find_core());
+  report_started_tracks();
 }
 
 void LiveKitSignaling::handle_metadata(const lk::UpdateParticipantMetadata& request) {

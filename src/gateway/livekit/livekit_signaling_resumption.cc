@@ -38,9 +38,12 @@ bool LiveKitSignaling::continue_transports() {
 }
 
 void LiveKitSignaling::handle_sync_state(const lk::SyncState& state) {
-  if (!std::exchange(awaits_sync_state_, false)) return;
-  if (!has_two_connections_) previous_answer_ = state.answer().sdp();
+  if (!std::exchange(accepts_sync_state_, false)) return;
+  awaits_sync_state_ = false;
+  if (!has_two_connections_ && is_continuing_) previous_answer_ = state.answer().sdp();
   publications_.restore_tracks(now_, state);
+  if (auto publications = publications_.bind_late_tracks())
+    apply_publications(std::move(*publications));
   // This gateway starts with all layers, and the earlier one may have paused some.
   for (const LiveKitPublications::Track& track : publications_.list_tracks())
     send_layer_demand(track.info.sid(), {true});

@@ -12,6 +12,8 @@ constexpr size_t kMaxReceivingSectionCount =
     (webrtc::kMaxSectionCount - kMaxTracksPerMember - 2) / 2;
 // A layer may be this much smaller than the element that shows it.
 constexpr double kMinSizeRatio = 0.9;
+// As in web/client/video_demand.ts.
+constexpr uint32_t kMaxThumbnailHeight = 120;
 
 bool is_receiving(const webrtc::MediaSection& section) {
   return section.can_receive && !section.can_send && !section.formats.empty();
@@ -160,9 +162,10 @@ std::optional<lk::MediaSectionsRequirement> LiveKitSubscriptions::take_requireme
   return requirement;
 }
 
-VideoPreference LiveKitSubscriptions::get_video_preference(uint32_t member_id) const {
+MemberState LiveKitSubscriptions::describe_video_demand(uint32_t member_id) const {
   std::optional<uint8_t> max_layer;
   bool has_video = false;
+  bool is_thumbnail = true;
   for (const auto& [sid, track] : tracks_) {
     if (track.source.member_id != member_id || track.info.type() != lk::VIDEO) continue;
     has_video = true;
@@ -170,9 +173,12 @@ VideoPreference LiveKitSubscriptions::get_video_preference(uint32_t member_id) c
     const VideoSettings settings = entry != settings_.end() ? entry->second.video : VideoSettings{};
     if (!is_subscribed(sid) || settings.is_disabled || settings.quality == lk::OFF) continue;
     max_layer = std::max(max_layer.value_or(0), choose_layer(track.info, settings));
+    is_thumbnail &= settings.height > 0 && settings.height <= kMaxThumbnailHeight;
   }
-  if (!has_video) return {.is_enabled = subscribes_by_default_};
-  return {.is_enabled = max_layer.has_value(), .max_layer = max_layer.value_or(0)};
+  if (!has_video) return {{.is_enabled = subscribes_by_default_}};
+  return {
+      .video_preference = {.is_enabled = max_layer.has_value(), .max_layer = max_layer.value_or(0)},
+      .is_thumbnail = is_thumbnail};
 }
 
 }  // namespace listcast::gateway

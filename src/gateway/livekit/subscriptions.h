@@ -38,8 +38,8 @@ class LiveKitSubscriptions {
   std::optional<lk::MediaSectionsRequirement> take_requirement();
   // By mid.
   const std::map<std::string, std::string>& get_assigned_sids() const { return assigned_sids_; }
-  // One preference covers all videos of a member.
-  VideoPreference get_video_preference(uint32_t member_id) const;
+  // One state covers all videos of a member.
+  MemberState describe_video_demand(uint32_t member_id) const;
 
  private:
   // For audio, and for video.

@@ -301,6 +301,28 @@ TEST_P(LiveKitTest, OfferThatOvertakesTheSyncStateKeepsTheClientsTracks) {
   EXPECT_THAT(list_track_sids("ann"), SizeIs(1));
 }
 
+// The Rust SDK does that if it was negotiating.
+TEST_P(LiveKitTest, SyncStateThatFollowsTheAnswerRestoresTheClientsTracks) {
+  for (const bool has_two_connections : {false, true}) {
+    has_two_connections_ = has_two_connections;
+    const Client first = connect_client({create_token("ann")});
+    if (has_two_connections) connect_transport(add_transport(), answer_offers(first).sdp());
+    lk::SignalRequest sync_request;
+    *sync_request.mutable_sync_state()->add_publish_tracks() =
+        add_track(first, lk::CAMERA).track_published();
+    first.send_request(make_publishing_offer("cid"));
+    run_for(100ms);
+    connect_transport(add_transport(),
+                      first.take_responses(lk::SignalResponse::kAnswer).at(0).answer().sdp());
+    const Client second = connect_client(first.take_token(), true, 1);
+    second.send_request(make_publishing_offer("cid"));
+    run_for(1s);
+    EXPECT_THAT(second.take_responses(lk::SignalResponse::kAnswer), SizeIs(1));
+    second.send_request(sync_request);
+    EXPECT_THAT(list_track_sids("ann"), SizeIs(1)) << has_two_connections;
+  }
+}
+
 // libwebrtc invents an id for a track whose earlier sender still exists.
 TEST_P(LiveKitTest, PublishesATrackAgainUnderAnotherId) {
   const Client first = connect_client({create_token("ann")});

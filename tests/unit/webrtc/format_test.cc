@@ -32,6 +32,7 @@ TEST(SdpTest, ErrorsNameTheDefect) {
       {"sha-256", "sha-1", "no sha-256 fingerprint"},
       {"mid:1", "mid:0", "two sections have the mid 0"},
       {"rtpmap:98", "rtpmap:128", "payload type from 0 to 127"},
+      {"a=rid:q send\r\na=rid:f send", "a=ssrc-group:SIM 7 8", "layers without RIDs"},
       {"a=rid:q", "a=rid:a send\r\na=rid:b send\r\na=rid:q", "4 simulcast layers"}};
   for (const auto& [original, replacement, expected_message] : cases) {
     const std::string text = absl::StrReplaceAll(testing::kWebRtcOffer, {{original, replacement}});
@@ -62,9 +63,20 @@ TEST(SdpTest, H264IsMatchedByProfileAndModeAndConstrainedBaselineComesFirst) {
                           ::testing::Field(&PayloadFormat::payload_type, 100)));
 }
 
+TEST(SdpTest, SenderMayOmitThePacketizationModeAndTheNumberOfChannels) {
+  const std::string text =
+      append_video_section({""}) +
+      "m=audio 9 UDP/TLS/RTP/SAVPF 97\r\na=mid:3\r\na=rtpmap:97 OPUS/48000\r\n";
+  const Offer offer = parse_offer(text);
+  EXPECT_EQ(offer.get_section("2").formats.front().codec->name, "h264");
+  EXPECT_FALSE(offer.get_section("2").can_receive);
+  EXPECT_EQ(offer.get_section("3").formats.front().codec->name, "opus");
+}
+
 TEST(SdpTest, FirstSectionWithoutASupportedFormatStillCarriesTheTransport) {
   const std::pair<const char*, const char*> cases[] = {
       {"m=application 9 UDP/DTLS/SCTP webrtc-datachannel", "a=sctp-port:5000"},
+      {"m=application 9 DTLS/SCTP 5000", "a=sctpmap:5000 webrtc-datachannel 65535"},
       {"m=video 9 UDP/TLS/RTP/SAVPF 98", "a=rtpmap:98 VP9/90000"}};
   for (const auto& [media_line, attribute] : cases) {
     std::string text = testing::kWebRtcOffer;

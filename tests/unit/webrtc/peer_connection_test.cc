@@ -3,6 +3,7 @@
 #include "base/random.h"
 #include "rtp/header_extension.h"
 #include "rtp/red.h"
+#include "tests/support/webrtc_offer.h"
 #include "tests/unit/webrtc/browser_stub.h"
 
 namespace listcast::webrtc {
@@ -142,6 +143,53 @@ TEST_F(PeerConnectionTest, MalformedPacketsAreCountedAndNotForwarded) {
   ASSERT_TRUE(send_packet(excess_rtcp_length));
   EXPECT_EQ(counters.invalid_rtp_count, 2);
   EXPECT_THAT(track_payloads, IsEmpty());
+}
+
+TEST_F(PeerConnectionTest, StreamWithoutAMidOrAListedSsrcIsFoundByItsPayloadType) {
+  Offer offer = make_offer({&vp8, 96});
+  offer.extension_ids.mid = 0;
+  connect(offer);
+  apply_offer(offer, {"0"});
+  send_packet(rtp::encode_packet({true, 97, 1, 0, 5, {}, {}, kKeyframe}));
+  send_packet(rtp::encode_packet({true, 96, 1, 0, 6, {}, {}, kKeyframe}));
+  EXPECT_EQ(track_payloads.size(), 1);
+}
+
+TEST_F(PeerConnectionTest, RefusesAnOfferWhoseTransportsCouldNotConnect) {
+  for (const char* lines : {"a=setup:passive\r\n", "a=ice-ufrag:a\r\na=ice-ufrag:b\r\n"}) {
+    const Offer offer = parse_offer(testing::kWebRtcOffer + std::string(lines));
+    EXPECT_THROW(apply_offer(offer, {}), SdpError);
+  }
+}
+
+TEST_F(PeerConnectionTest, ThumbnailLacksTheTopTemporalLayerButNoSequenceNumber) {
+  connection.set_thumbnail_members({kSource.member_id});
+  start_subscription({&vp8, 96});
+  deliver_packet(vp8, kKeyframe);
+  for (int index = 1; index <= 20; ++index)
+    deliver_packet(vp8, {0x90, 0x20, static_cast<uint8_t>(index % 2 << 6), 1});
+  now += 100ms;
+  std::vector<uint16_t> sequences;
+  for (const Bytes& packet : receive_packets()) {
+    if (!is_rtcp(packet)) sequences.push_back(parse_media(packet).sequence);
+  }
+  ASSERT_EQ(sequences.size(), 11);
+  EXPECT_EQ(sequences.back() - sequences.front(), 10);
+}
+
+// GStreamer would play a duplicate too.
+TEST_F(PeerConnectionTest, ReceiverWithoutTransportFeedbackGetsEachAudioFrameOnce) {
+  Offer offer = make_offer({&opus, 111});
+  offer.sections[0].extension_ids.transport_sequence = 0;
+  connect(offer);
+  apply_offer(offer, {}, {{kSource, "0"}});
+  connection.confirm_answer();
+  connection.get_downlink().handle_report(now, {.packet_count = 1000, .lost_count = 50});
+  deliver_packet(opus, Bytes(80, 1));
+  size_t packet_count = 0;
+  for (int step = 0; step < 5; ++step, now += 10ms)
+    packet_count += std::ranges::count_if(receive_packets(), std::not_fn(is_rtcp));
+  EXPECT_EQ(packet_count, 1);
 }
 
 TEST_F(PeerConnectionTest, RefusesOtherSrtpProfiles) {

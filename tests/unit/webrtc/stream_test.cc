@@ -26,7 +26,7 @@ class StreamTest : public ::testing::Test {
       downlink_.handle_timeout(now_);
       rtp::RtcpWriter writer(1, "");
       receiver_.handle_timeout(now_, writer);
-      if (!has_transport_feedback_ && now_.time_since_epoch() % 1s == 0ms)
+      if (!has_transport_feedback_ && has_reports_ && now_.time_since_epoch() % 1s == 0ms)
         receiver_.add_reception_report(now_, writer);
       if (has_transport_feedback_ && now_.time_since_epoch() % 50ms == 0ms)
         writer.add_transport_feedback(0, arrivals_.take_feedback());
@@ -69,7 +69,9 @@ class StreamTest : public ::testing::Test {
       downlink_.handle_feedback(now_, feedback);
     for (const rtp::ReceptionReport& report : content.reception_reports)
       downlink_.handle_report(now_, sender_.handle_reception_report(report));
-    for (const auto& missing : content.missing_packets) sender_.repair_packet(now_, missing.second);
+    for (const auto& missing : content.missing_packets) {
+      if (has_nacks_) sender_.repair_packet(now_, missing.second);
+    }
     needs_keyframe_ |= !content.keyframe_request_ssrcs.empty();
   }
 
@@ -100,6 +102,8 @@ class StreamTest : public ::testing::Test {
   SeededRandom random_{1};
   int upstream_loss_percent_ = 0;
   bool has_transport_feedback_ = true;
+  bool has_nacks_ = true;
+  bool has_reports_ = true;
   bool needs_keyframe_ = false;
   uint16_t sequence_ = 65000;
   uint32_t timestamp_ = 0;
@@ -181,11 +185,29 @@ TEST_F(StreamTest, ReceiverReportsMeasureANarrowLinkButNotRandomOrUpstreamLoss) 
   EXPECT_GT(downlink_.get_capacity().value_or(50e6), 2e6);
 }
 
+TEST_F(StreamTest, FirstReceiverReportMeasuresANarrowLink) {
+  has_transport_feedback_ = has_nacks_ = false;
+  sequence_ = 20'000;
+  link_.set_rate(now_, 700e3);
+  run_for(1100ms);
+  EXPECT_LT(downlink_.get_capacity().value_or(50e6), 1.3e6);
+}
+
+TEST_F(StreamTest, NacksAloneRevealANarrowLinkButNotRandomLoss) {
+  has_transport_feedback_ = has_reports_ = false;
+  link_.set_loss(2);
+  run_for(20s);
+  EXPECT_FALSE(downlink_.get_capacity());
+  link_.set_rate(now_, 700e3);
+  run_for(8s);
+  EXPECT_TRUE(downlink_.get_capacity());
+}
+
 TEST(ReportEstimatorTest, OnlyADecreaseOfTheReceiversEstimateSetsALimit) {
   ReportEstimator estimator;
   TimePoint now{1h};
   for (const double estimate : {300e3, 500e3, 3e6, 2.5e6}) {
-    estimator.add_sent_bytes(125'000);
+    estimator.add_sent_bytes(now, 125'000);
     estimator.handle_report(now += 1s, {.packet_count = 100});
     estimator.handle_receiver_estimate(now, estimate);
     EXPECT_FALSE(estimator.get_rate());
