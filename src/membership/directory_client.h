@@ -29,8 +29,8 @@ struct MemberRemoved {
   // Whether get_removal_proof shows that no member is left who could tell the others.
   bool has_call_ended = false;
 };
-// No majority of the replicas has answered for 25 s. Send something to every other member, so that
-// their polls keep this one from expiring.
+// Two of the watched replicas, or all, have not answered for 25 s. Send something to every other
+// member, so that their polls keep this one from expiring.
 struct DirectoryUnreachable {};
 // A data message from the backend, reported once.
 struct BackendMessage {

@@ -491,10 +491,10 @@ void MembershipSession::handle_response(TimePoint now, size_t rank,
   }
   if (state_ != State::kMember) return;
   refusing_ranks_ &= ~(1U << rank);
-  // Every expiry asks one replica of a majority. A member that fewer hear depends on its peers.
-  unreachable_report_time_ =
-      std::max(unreachable_report_time_,
-               connections_.get_majority_answer_time() + kUnreachableReportInterval);
+  // An answering replica's majority intersects that of any expiry, and the common replica forwards
+  // the presence query. So the loss of one replica needs no reports to the peers.
+  unreachable_report_time_ = std::max(unreachable_report_time_,
+                                      connections_.get_answer_time() + kUnreachableReportInterval);
   const ByteView signed_roster = as_bytes(response.signed_roster());
   if (std::optional<Roster> roster = parse_newer_roster(signed_roster)) {
     adopt_roster(now, std::move(*roster), signed_roster);

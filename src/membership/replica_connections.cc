@@ -189,12 +189,12 @@ Duration ReplicaConnections::get_round_trip_time() const {
   return longest.value_or(link::kMaxRtt);
 }
 
-TimePoint ReplicaConnections::get_majority_answer_time() const {
+TimePoint ReplicaConnections::get_answer_time() const {
   if (connections_.empty()) return {};
   std::vector<TimePoint> times(connections_.size());
   std::ranges::transform(connections_, times.begin(), &Connection::answer_time);
   std::ranges::sort(times, std::greater());
-  return times[get_quorum_size(times.size()) - 1];
+  return times[std::max<size_t>(get_quorum_size(times.size()) - 1, 1) - 1];
 }
 
 void ReplicaConnections::extend_timeouts(Duration duration) {

@@ -59,8 +59,9 @@ class ReplicaConnections final : private link::EndpointHandler {
   Duration get_response_timeout(size_t rank) const;
   // Returns the longest of the healthy replicas', or link::kMaxRtt without any.
   Duration get_round_trip_time() const;
-  // Returns the latest time since which a majority of working replicas has answered polls.
-  TimePoint get_majority_answer_time() const;
+  // Returns the latest time since which all watched replicas but one have answered polls, each of
+  // them while it had a majority.
+  TimePoint get_answer_time() const;
   // Returns the likely reason why no replica has answered a request.
   std::string describe_silence() const;
   uint64_t get_sent_request_count() const { return sent_request_count_; }

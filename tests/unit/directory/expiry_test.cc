@@ -120,6 +120,19 @@ TEST_F(ExpiryTest, MemberThatOneReplicaWithAMajorityHearsStaysWithoutReportsToIt
   }
 }
 
+TEST_F(ExpiryTest, LossOfOneReplicaCausesNoReportsToPeers) {
+  start_cluster(5);
+  std::vector<TestClient*> members;
+  members.reserve(20);
+  for (int index = 0; index < 20; ++index)
+    members.push_back(&join("alice", "call" + std::to_string(index)));
+  run_for(1min);
+  kill_node(0);
+  const TimePoint kill_time = network.now;
+  run_for(2min);
+  for (const TestClient* member : members) EXPECT_LT(member->peer_report_time, kill_time);
+}
+
 TEST_F(ExpiryTest, CutBetweenTwoReplicasRemovesOnlyAMemberThatNeitherHears) {
   start_cluster();
   join("alice");
