@@ -24,6 +24,11 @@ class CallClient final : public Client, private Listener {
   void handle_datagram(Datagram& datagram) override;
   void handle_timeout() override;
   TimePoint get_next_deadline() const override;
+  void add_to_working_sets(IdleWorkingSets& sets) const override {
+    sets.common.add_object(*this);
+    core_.add_to_idle_working_sets(sets.common, sets.relay, sets.directory);
+  }
+  TimePoint get_directory_deadline() const override { return core_.get_directory_deadline(); }
 
  private:
   struct RecordedRequest {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/working_set.h"
 #include "lab/load/labeled_media.h"
 #include "lab/load/load_context.h"
 #include "lab/load/media_source.h"
@@ -10,6 +11,13 @@ namespace listcast::lab {
 struct CallReference {
   uint32_t index = 0;
   std::string name;
+};
+
+// See client::ClientCore::add_to_idle_working_sets.
+struct IdleWorkingSets {
+  WorkingSet common;
+  WorkingSet relay;
+  WorkingSet directory;
 };
 
 // A participant's application in one call: it submits media, verifies what it receives, retries
@@ -36,6 +44,9 @@ class Client {
   virtual void handle_datagram(Datagram& datagram) = 0;
   virtual void handle_timeout() = 0;
   virtual TimePoint get_next_deadline() const = 0;
+  // These two only direct the prefetching for a participant without media.
+  virtual void add_to_working_sets(IdleWorkingSets& /*sets*/) const {}
+  virtual TimePoint get_directory_deadline() const { return kNever; }
 
  protected:
   Client(ThreadContext& context, const PlannedParticipant& plan, const CallReference& call);

@@ -8,7 +8,7 @@ namespace {
 // Several sockets multiply the receive buffer, and give a NAT other ports to rebind to.
 constexpr size_t kSharedSocketCount = 6;
 // A client core with its sessions and its events from the setup.
-constexpr size_t kClientMemorySize = 40 * 1024;
+constexpr size_t kClientMemorySize = 80 * 1024;
 // Within the history format's limit of 100 ms.
 constexpr Duration kLoadSampleInterval = 50ms;
 // Participants without media get this much of each tick, so that a burst of handshakes makes only
@@ -133,6 +133,7 @@ void GeneratorThread::handle_received_datagram(const ReceivedDatagram& datagram)
     return;
   }
   Participant& participant = *participants_by_slot_[slot->index];
+  prefetch_object(participant);
   participant.get_network().handle_received_datagram(datagram);
   advance_timer(participant, participant.get_network().get_next_deadline());
 }
@@ -140,6 +141,7 @@ void GeneratorThread::handle_received_datagram(const ReceivedDatagram& datagram)
 void GeneratorThread::handle_due_datagram(TimePoint now, Datagram& datagram) {
   context_.now = now;
   Participant& participant = participants_[datagram.owner_index];
+  prefetch_object(participant);
   if (datagram.stage == Datagram::Stage::kBeforeParticipant && !participant.has_media() &&
       !modeled_cpu_) {
     participant.enqueue_datagram(datagram);
@@ -174,9 +176,21 @@ TimePoint GeneratorThread::run_timers() {
 void GeneratorThread::run_due_timers(link::TimerHeap<Participant>& timers, Duration time_slice) {
   const TimePoint start_time = context_.now = read_clock();
   while (timers.get_earliest_deadline() <= start_time && context_.now - start_time < time_slice) {
+    if (&timers == &background_timers_) prefetch_background_participants();
     run_earliest_timer(timers);
     context_.now = read_clock();
   }
+}
+
+// Each step needs the previous one's result, so those of the next participant overlap with them.
+void GeneratorThread::prefetch_background_participants() const {
+  const Participant& participant = background_timers_.get_earliest_item();
+  const Participant* next = background_timers_.find_second_due_item(context_.now);
+  prefetch_object(participant);
+  if (next != nullptr) prefetch_object(*next);
+  participant.prefetch_working_set_lists();
+  participant.prefetch_working_sets();
+  if (next != nullptr) next->prefetch_working_set_lists();
 }
 
 void GeneratorThread::run_earliest_timer(link::TimerHeap<Participant>& timers) {

@@ -57,6 +57,7 @@ class GeneratorThread final : public EmulatorThread {
   void set_media_running(bool is_running);
   void advance_timer(Participant& participant, TimePoint deadline);
   void run_due_timers(link::TimerHeap<Participant>& timers, Duration time_slice);
+  void prefetch_background_participants() const;
   void run_earliest_timer(link::TimerHeap<Participant>& timers);
   TimePoint run_modeled_cpu(ModeledCpu& cpu);
   uint64_t count_datagrams() const {

@@ -227,6 +227,7 @@ void HomeNetwork::handle_arrived_datagram(Datagram& datagram) {
 void HomeNetwork::enter_downlink(TimePoint time, const SocketAddress& source,
                                  EndpointIndex source_endpoint, const SocketAddress& destination,
                                  ByteView bytes) {
+  prefetch_object(downlink_.link);
   const auto mapping = std::ranges::find(mappings_, destination, &Mapping::public_address);
   const bool is_admitted = mapping != mappings_.end() && mapping->nat.admits_inbound(time, source);
   // Refusing a peer's NAT traversal attempt is not loss on the downlink.

@@ -52,6 +52,11 @@ class HomeNetwork final : public DatagramSink {
     count_drop(downlink_, context_.now, datagram.get_bytes().size());
   }
 
+  void add_to_working_set(WorkingSet& set) const {
+    set.add_object(home_link_);
+    for (const Mapping& mapping : mappings_) mapping.nat.add_to_working_set(set);
+  }
+
   // Serves fair queues, and records drop counts and offered bytes in the history.
   void handle_timeout();
   TimePoint get_next_deadline() const {

@@ -4,12 +4,15 @@
 
 #include "lab/load/browser_client.h"
 #include "lab/load/call_client.h"
+#include "link/endpoint.h"
 
 namespace listcast::lab {
 namespace {
 
 // About what a 512 KiB receive buffer holds.
 constexpr size_t kSocketBufferDatagramCount = 256;
+// In calls of handle_timeout. An update reads memory that the event has not used.
+constexpr uint32_t kWorkingSetUpdateInterval = 16;
 
 }  // namespace
 
@@ -112,6 +115,35 @@ void Participant::handle_timeout() {
   if (browser_network_) browser_network_->handle_timeout();
   if (state_ != State::kRunning) return;
   for (const auto& client : clients_) client->handle_timeout();
+  if (!has_media() && !clients_.empty()) update_working_sets();
+}
+
+void Participant::update_working_sets() {
+  directory_deadline_ = clients_.back()->get_directory_deadline();
+  if (timeout_count_++ % kWorkingSetUpdateInterval != 0) return;
+  for (WorkingSet* set : {&working_sets_.common, &working_sets_.relay, &working_sets_.directory})
+    set->clear();
+  network_.add_to_working_set(working_sets_.common);
+  working_sets_.common.add_elements(clients_);
+  clients_.back()->add_to_working_sets(working_sets_);
+}
+
+const WorkingSet& Participant::select_working_set() const {
+  const bool uses_directory =
+      received_datagrams_.empty()
+          ? context_.now >= directory_deadline_
+          : link::get_channel(received_datagrams_[0]->get_bytes()) == link::Channel::kDirectory;
+  return uses_directory ? working_sets_.directory : working_sets_.relay;
+}
+
+void Participant::prefetch_working_set_lists() const {
+  working_sets_.common.prefetch_list();
+  select_working_set().prefetch_list();
+}
+
+void Participant::prefetch_working_sets() const {
+  working_sets_.common.prefetch();
+  select_working_set().prefetch();
 }
 
 TimePoint Participant::get_next_deadline() const {

@@ -51,10 +51,18 @@ class Participant {
   void handle_timeout();
   TimePoint get_next_deadline() const;
 
+  // Without media, a participant's state leaves the cache between two events. After
+  // prefetch_object, these two load in turn what the next handle_timeout probably uses.
+  void prefetch_working_set_lists() const;
+  void prefetch_working_sets() const;
+
  private:
   friend class link::TimerHeap<Participant>;
 
   enum class State : uint8_t { kRunning, kPaused, kKilled };
+
+  const WorkingSet& select_working_set() const;
+  void update_working_sets();
 
   ThreadContext& context_;
   PlannedParticipant plan_;
@@ -68,6 +76,9 @@ class Participant {
   // What the kernel would hold for a paused process.
   std::vector<Datagram> socket_buffer_;
   absl::InlinedVector<Datagram*, 2> received_datagrams_;
+  IdleWorkingSets working_sets_;
+  TimePoint directory_deadline_ = kNever;
+  uint32_t timeout_count_ = 0;
   uint32_t timer_id_ = link::kNotScheduled;
 };
 

@@ -5,6 +5,7 @@
 
 #include "base/socket_address.h"
 #include "base/time.h"
+#include "base/working_set.h"
 #include "lab/scenario/scenario.h"
 
 namespace listcast::lab {
@@ -20,6 +21,8 @@ class Nat {
   bool has_expired(TimePoint now) const { return !permissions_.empty() && now > expiry_time_; }
 
   void remove_mapping() { permissions_.clear(); }
+
+  void add_to_working_set(WorkingSet& set) const { set.add_elements(permissions_); }
 
   void record_outbound(TimePoint now, const SocketAddress& remote) {
     expiry_time_ = now + mapping_timeout_;

@@ -27,10 +27,15 @@ class WorkingSet {
   // Of a contiguous container.
   void add_elements(const auto& container) {
     if (!container.empty())
-      add_memory(&*container.begin(), container.size() * sizeof(*container.begin()));
+      add_memory(&*container.begin(),
+                 std::span(&*container.begin(), container.size()).size_bytes());
   }
   void clear() { ranges_.clear(); }
 
+  // The first step of two, if the list itself has left the cache.
+  void prefetch_list() const {
+    prefetch_memory(ranges_.data(), ranges_.size() * sizeof(std::span<const char>));
+  }
   void prefetch() const {
     for (const std::span<const char> range : ranges_) prefetch_memory(range.data(), range.size());
   }

@@ -126,6 +126,14 @@ TimePoint CallTransport::get_next_deadline() const {
   return std::min(endpoint_.get_next_deadline(), attachments_.get_send_deadline());
 }
 
+void CallTransport::add_to_idle_working_sets(WorkingSet& common_set, WorkingSet& relay_set) const {
+  common_set.add_members(topology_, rate_controller_);
+  common_set.add_members(call_, now_);
+  common_set.add_elements(members_);
+  relay_set.add_elements(attachments_.get_paths());
+  endpoint_.add_to_working_set(relay_set);
+}
+
 std::optional<Key> CallTransport::find_handshake_key(TimePoint now, ByteView credential) {
   TransportMember* member = find_responder(credential);
   return member != nullptr ? member->get_direct_handler().find_handshake_key(now, credential)
@@ -245,16 +253,17 @@ void CallTransport::handle_feedback(TimePoint now, link::Session& session,
   rate_controller_.handle_feedback(now, session, sample);
 }
 
+// The keepalives of a dormant client say nothing about the capacity of its link.
 void CallTransport::handle_acknowledgements(TimePoint now, link::Session& session,
                                             std::span<const link::PacketResult> results) {
-  if (!is_measured(session)) return;
+  if (!is_measured(session) || attachments_.uses_keepalive_scheduler(now)) return;
   rate_controller_.handle_acknowledgements(now, session, results);
   if (rate_controller_.needs_allocation()) request_updates(now);
 }
 
 void CallTransport::handle_arrivals(TimePoint now, link::Session& session,
                                     std::span<const link::PacketResult> results) {
-  if (!is_measured(session)) return;
+  if (!is_measured(session) || attachments_.uses_keepalive_scheduler(now)) return;
   rate_controller_.handle_arrivals(now, session, results);
   if (rate_controller_.needs_allocation()) request_updates(now);
 }

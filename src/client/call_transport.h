@@ -82,6 +82,8 @@ class CallTransport final : private link::EndpointHandler {
   // Sends what the members have queued. Their own timers run the attachments' updates.
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const;
+  // See ClientCore::add_to_idle_working_sets.
+  void add_to_idle_working_sets(WorkingSet& common_set, WorkingSet& relay_set) const;
   // Of the latest call that has passed one.
   TimePoint get_time() const { return now_; }
 

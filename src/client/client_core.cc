@@ -36,6 +36,15 @@ void ClientCore::add_to_working_set(WorkingSet& set) const {
   implementation_->add_to_working_set(set);
 }
 
+void ClientCore::add_to_idle_working_sets(WorkingSet& common_set, WorkingSet& relay_set,
+                                          WorkingSet& directory_set) const {
+  implementation_->add_to_idle_working_sets(common_set, relay_set, directory_set);
+}
+
+TimePoint ClientCore::get_directory_deadline() const {
+  return implementation_->get_directory_deadline();
+}
+
 std::optional<Event> ClientCore::poll_event() {
   return implementation_->poll_event();
 }

@@ -239,6 +239,12 @@ class ClientCore {
   std::vector<LocalStream> list_local_streams(TimePoint now) const;
   // Adds the memory that sending and receiving media uses.
   void add_to_working_set(WorkingSet& set) const;
+  // For a core without media. Adds what each event uses to `common_set`, and what only the
+  // exchanges with relays or the directory use to the other two.
+  void add_to_idle_working_sets(WorkingSet& common_set, WorkingSet& relay_set,
+                                WorkingSet& directory_set) const;
+  // The part of get_next_deadline that belongs to the directory.
+  TimePoint get_directory_deadline() const;
 
  private:
   class Implementation;

@@ -96,6 +96,20 @@ void ClientCore::Implementation::add_to_working_set(WorkingSet& set) const {
   current_->media_session->add_to_working_set(set);
 }
 
+void ClientCore::Implementation::add_to_idle_working_sets(WorkingSet& common_set,
+                                                          WorkingSet& relay_set,
+                                                          WorkingSet& directory_set) const {
+  if (current_ == nullptr) return;
+  common_set.add_object(options_.shared_port);
+  common_set.add_object(close_repeater_);
+  common_set.add_members(events_, directory_deadline_);
+  common_set.add_object(directory_deadline_);
+  common_set.add_object(*current_);
+  current_->media_session->add_to_idle_working_sets(common_set, relay_set);
+  directory_set.add_elements(memberships_);
+  current_->directory.add_to_working_set(directory_set);
+}
+
 MediaSession* ClientCore::Implementation::find_running_session() const {
   const Membership* membership = current_ ? current_ : lingering_;
   return membership ? membership->media_session.get() : nullptr;

@@ -21,6 +21,9 @@ class ClientCore::Implementation final : private SharedPort::Client {
   TimePoint get_next_deadline() const;
   std::optional<Event> poll_event();
   void add_to_working_set(WorkingSet& set) const;
+  void add_to_idle_working_sets(WorkingSet& common_set, WorkingSet& relay_set,
+                                WorkingSet& directory_set) const;
+  TimePoint get_directory_deadline() const { return directory_deadline_; }
 
   RequestId join(TimePoint now);
   std::string export_state() const;

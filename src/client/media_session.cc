@@ -263,7 +263,10 @@ void MediaSession::handle_timeout(TimePoint now) {
   }
   if (std::exchange(has_unreported_update_, false)) report_events();
   control_.handle_timeout(now, endpoint_.get_local_delay());
-  if (now >= receiver_.get_report_time()) receiver_.report_loss(now, attachments_, attachment);
+  // A dormant client has no flows to sample.
+  if (now >= (attachments_.is_dormant(now) ? receiver_.get_report_deadline()
+                                           : receiver_.get_report_time()))
+    receiver_.report_loss(now, attachments_, attachment);
 }
 
 TimePoint MediaSession::get_next_deadline() const {
@@ -279,17 +282,26 @@ TimePoint MediaSession::get_next_deadline() const {
                    control_.get_next_deadline()});
 }
 
-void MediaSession::add_to_working_set(WorkingSet& set) const {
+void MediaSession::add_members_to_working_set(WorkingSet& set) const {
   set.add_members(*this, direct_sessions_);
   direct_sessions_.add_to_working_set(set);
   set.add_members(router_, uplink_planner_);
   control_.add_to_working_set(set);
   set.add_members(local_messages_, reported_status_);
-  sender_.add_to_working_set(set);
   receiver_.add_to_working_set(set);
+}
+
+void MediaSession::add_to_working_set(WorkingSet& set) const {
+  add_members_to_working_set(set);
+  sender_.add_to_working_set(set);
   if (router_.has_only_local_peers()) return;
   set.add_object(*transport_);
   if (const link::Session* session = attachments_.get_primary_session()) set.add_object(*session);
+}
+
+void MediaSession::add_to_idle_working_sets(WorkingSet& common_set, WorkingSet& relay_set) const {
+  add_members_to_working_set(common_set);
+  transport_->add_to_idle_working_sets(common_set, relay_set);
 }
 
 void MediaSession::fill_statistics(ClientStatistics& statistics) const {
@@ -504,9 +516,8 @@ void MediaSession::update_state(TimePoint now) {
   sender_.update_tracks(now);
   proto::PeerState state = describe_local_state(now);
   direct_sessions_.announce_addresses(locator_publisher_.get_locators().reflexive_address, state);
-  direct_sessions_.update_sessions(
-      now, attachments_.expects_relay_loss(now) || attachments_.has_lost_standbys(),
-      has_track(/*includes_muted=*/true));
+  direct_sessions_.update_sessions(now, attachments_.needs_direct_sessions(now),
+                                   has_track(/*includes_muted=*/true));
   const TransportMode previous_mode = router_.get_mode();
   const PeerMask rerouted_peers = router_.update_routes(now);
   // Video that was queued as one copy for the relay would now cost one per receiver.

@@ -139,6 +139,8 @@ class MediaSession final : private TransportMember, private link::EndpointHandle
     return member_ ? attachments_.get_failover_count() - initial_failover_count_ : 0;
   }
   void add_to_working_set(WorkingSet& set) const;
+  // See ClientCore::add_to_idle_working_sets.
+  void add_to_idle_working_sets(WorkingSet& common_set, WorkingSet& relay_set) const;
 
  private:
   // A control record of a local member.
@@ -205,6 +207,7 @@ class MediaSession final : private TransportMember, private link::EndpointHandle
   proto::PeerState describe_local_state(TimePoint now) const;
   std::vector<membership::HeardMember> list_heard_members();
   void report_events();
+  void add_members_to_working_set(WorkingSet& set) const;
 
   const Dependencies dependencies_;
   const std::shared_ptr<CallTransport> transport_;

@@ -198,6 +198,8 @@ class Endpoint {
   // the endpoint or its sessions may move, and after reading the datagrams that have arrived.
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const { return timers_.get_earliest_deadline(); }
+  // Adds the timers, and what the initiated sessions use while they are idle, apart from keys.
+  void add_to_working_set(WorkingSet& set) const;
 
   // Paces all sessions without a rate of their own together, like Session::set_pacing_rate. They
   // take turns.

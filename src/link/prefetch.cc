@@ -30,6 +30,16 @@ void Session::prefetch_for_flush(TimePoint now) const {
   if (log_deadline_ != kNever) log_reader_.prefetch_unsent_records(now);
 }
 
+void Endpoint::add_to_working_set(WorkingSet& set) const {
+  timers_.add_to_working_set(set);
+  for (const Session* session : initiated_sessions_) {
+    set.add_members(session->endpoint_, session->acceptance_);
+    if (!session->epoch_) continue;
+    set.add_object(*session->epoch_);
+    if (session->epoch_->send.log) session->epoch_->send.log->add_to_working_set(set);
+  }
+}
+
 void Endpoint::prefetch_senders(std::span<const ReceivedBatch> batches) {
   absl::InlinedVector<const Session*, 64> senders;
   for (const ReceivedBatch& batch : batches) {

@@ -5,7 +5,7 @@
 #include <memory>
 #include <utility>
 
-#include "base/bytes.h"
+#include "base/working_set.h"
 
 namespace listcast::link {
 
@@ -59,6 +59,11 @@ class RingBuffer {
     const size_t contiguous_count = std::min(count, capacity_ - position);
     prefetch_memory(&items_[position], contiguous_count * sizeof(Item));
     prefetch_memory(&items_[0], (count - contiguous_count) * sizeof(Item));
+  }
+
+  // Of a queue that is usually empty.
+  void add_to_working_set(WorkingSet& set) const {
+    set.add_memory(items_.get(), std::min<size_t>(capacity_, 4) * sizeof(Item));
   }
 
   // Calls `visit` with each of the first `max_count` items.

@@ -20,6 +20,10 @@ class SentDatagramLog {
                               std::vector<PacketResult>& results);
 
   uint64_t get_first_unresolved() const { return first_counter_; }
+  void add_to_working_set(WorkingSet& set) const {
+    set.add_object(*this);
+    datagrams_.add_to_working_set(set);
+  }
 
  private:
   RingBuffer<PacketResult> datagrams_;

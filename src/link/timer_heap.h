@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "base/working_set.h"
 
 namespace listcast::link {
 
@@ -44,6 +45,12 @@ class TimerHeap {
 
   TimePoint get_deadline(const Item& item) const {
     return item.timer_id_ == kNotScheduled ? kNever : entries_[indexes_[item.timer_id_]].deadline;
+  }
+
+  void add_to_working_set(WorkingSet& set) const {
+    set.add_elements(entries_);
+    set.add_elements(items_);
+    set.add_elements(indexes_);
   }
 
   void schedule(Item& item, TimePoint deadline) {

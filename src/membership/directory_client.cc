@@ -135,6 +135,11 @@ std::optional<DirectoryEvent> DirectoryClient::poll_event() {
   return event;
 }
 
+void DirectoryClient::add_to_working_set(WorkingSet& set) const {
+  set.add_object(*session_);
+  session_->connections_.add_to_working_set(set);
+}
+
 bool DirectoryClient::is_member() const {
   return session_->state_ == MembershipSession::State::kMember;
 }

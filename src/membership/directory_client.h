@@ -10,6 +10,7 @@
 #include "auth/ticket.h"
 #include "base/datagram_sink.h"
 #include "base/random.h"
+#include "base/working_set.h"
 #include "cluster/cluster_config.h"
 #include "membership/request_result.h"
 #include "membership/roster.h"
@@ -159,6 +160,8 @@ class DirectoryClient {
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const;
   std::optional<DirectoryEvent> poll_event();
+  // Adds the memory that polls use.
+  void add_to_working_set(WorkingSet& set) const;
 
   // Whether the join is saved and the member has since been neither removed nor saved as left.
   bool is_member() const;

@@ -84,6 +84,10 @@ class ReplicaConnections final : private link::EndpointHandler {
   void read_channels(TimePoint now);
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const;
+  void add_to_working_set(WorkingSet& set) const {
+    set.add_elements(connections_);
+    endpoint_.add_to_working_set(set);
+  }
 
  private:
   // kSuspect: the one watched replica that does not answer while all others do. They get every

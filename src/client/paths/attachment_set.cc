@@ -228,6 +228,8 @@ ReplayRequest AttachmentSet::update_attachments(TimePoint now) {
   update_sessions(now);
   next_deadline_ = has_resumed_sending(now) ? duplication_end_time_ : kNever;
   if (const TimePoint time = get_third_relay_time(now); time > now) schedule_update(time);
+  if (is_dormant(now) && now < get_stall_recovery_time() && expects_relay_loss(now))
+    schedule_update(get_stall_recovery_time());
   const PathPolicy policy{plan_.relays, has_resumed_sending(now) || always_duplicates_audio(),
                           is_primary_unconfirmed_, now < get_stall_recovery_time()};
   return apply_plan(now, select_paths(summarize_paths(now), policy));
@@ -258,6 +260,13 @@ bool AttachmentSet::has_lost_standbys() const {
            return path.is_down() || path.get_service() >= Service::kDraining ||
                   &path == &get_primary();
          });
+}
+
+// The relays have reported the silence of a stalled process. If its dormant clients prepared for
+// their loss, a handshake with every peer would keep an overloaded host overloaded.
+bool AttachmentSet::needs_direct_sessions(TimePoint now) const {
+  if (is_dormant(now) && now < get_stall_recovery_time()) return !has_relay();
+  return expects_relay_loss(now) || has_lost_standbys();
 }
 
 bool AttachmentSet::has_lost_two_relays(TimePoint now) const {

@@ -121,6 +121,8 @@ class AttachmentSet {
   bool expects_relay_loss(TimePoint now) const;
   // Whether the client has standbys, and all of them have failed, drain or are isolated.
   bool has_lost_standbys() const;
+  // Whether the direct fallback is in use or should be prepared.
+  bool needs_direct_sessions(TimePoint now) const;
   // Whether two relays have just failed, as with their site.
   bool has_lost_two_relays(TimePoint now) const;
   // How long the downlink had been lost at the last change of the primary. 0 unless two relays had
@@ -132,6 +134,9 @@ class AttachmentSet {
   }
   // Whether nobody can unmute either.
   bool is_dormant(TimePoint now) const { return is_idle(now) && !has_tracks_; }
+  bool uses_keepalive_scheduler(TimePoint now) const {
+    return is_dormant(now) && now >= scheduler_start_time_;
+  }
   Duration get_keepalive_interval() const;
   uint64_t get_failover_count() const { return failover_count_; }
   std::optional<telemetry::ClientFailover> find_recent_failover(TimePoint now) const;
@@ -147,9 +152,6 @@ class AttachmentSet {
   void probe_path(TimePoint now, RelayPath& path);
   bool has_backup() const { return has_relay() && plan_.relays[1] != kNoRelay; }
   void probe_beside_overdue_relay(TimePoint now);
-  bool uses_keepalive_scheduler(TimePoint now) const {
-    return is_dormant(now) && now >= scheduler_start_time_;
-  }
   void update_keepalives(TimePoint now);
   Duration get_idle_retry_interval() const;
   TimePoint get_third_relay_time(TimePoint now) const;

@@ -427,6 +427,26 @@ TEST_P(MembershipTest, IdleClientSendsLessThanOneDatagramPerSecond) {
   EXPECT_THAT(participants_[0].core.get_roster().members, SizeIs(5));
 }
 
+// The relays report the silence of a client that is late with its checks.
+TEST_P(MembershipTest, StalledIdleClientSendsNoHandshakeToItsPeers) {
+  add_participants(3, 1);
+  join_all();
+  run_for(10s);
+  Participant& participant = participants_[0];
+  participant.stall_end_time = now() + 13s;
+  size_t handshake_count = 0;
+  network_.filter = [&, route = network_.filter](const testing::MemoryNetwork::Datagram& datagram) {
+    handshake_count +=
+        datagram.source == participant.port.address && datagram.bytes.size() > 1 &&
+        link::get_datagram_type(datagram.bytes[0]) == link::DatagramType::kHandshakeRequest;
+    return route(datagram);
+  };
+  run_for(20s);
+  network_.filter = nullptr;
+  EXPECT_EQ(handshake_count, 0);
+  EXPECT_EQ(participant.transport.mode, TransportMode::kRelay);
+}
+
 TEST_P(MembershipTest, RejoinEndsTheTargetBitRateOfThePreviousIncarnation) {
   add_participants(6, 1);
   Participant& sender = participants_[0];
