@@ -126,18 +126,24 @@ void MediaThread::set_polling(bool is_polling) {
              : loop_.add_reader(socket_.get_descriptor(), [this] { read_socket(); });
 }
 
+// A sleep before sparse input would only add a wakeup, so the thread polls while input is dense.
 void MediaThread::read_input() {
   const Duration interval = core_->get_round_interval();
-  set_polling(interval > 0ns);
-  if (!is_polling_) return loop_.run_once(std::min(status_time_, core_->get_next_deadline()));
+  const TimePoint start_time = io::read_clock();
+  if (!is_polling_ || interval == 0ns) {
+    set_polling(false);
+    const Duration wait_duration = loop_.get_wait_duration();
+    loop_.run_once(std::min(status_time_, core_->get_next_deadline()));
+    round_time_ = io::read_clock();
+    return set_polling(loop_.get_wait_duration() - wait_duration < interval);
+  }
   // Holds end at multiples of the interval, so a round that starts there is not late for them.
-  const TimePoint sleep_time = io::read_clock();
   std::this_thread::sleep_for(round_time_ + interval - round_time_.time_since_epoch() % interval -
-                              sleep_time);
+                              start_time);
   round_time_ = io::read_clock();
-  sleep_duration_ += round_time_ - sleep_time;
+  sleep_duration_ += round_time_ - start_time;
   loop_.run_once(round_time_);
-  read_socket();
+  set_polling(read_socket());
 }
 
 void MediaThread::run_round() {
@@ -169,11 +175,13 @@ void MediaThread::run_round_steps(TimePoint start_time) {
 
 // Each session also has a socket of its own, so this one gets a read for each. What arrives
 // meanwhile waits for the next round, as it does in those.
-void MediaThread::read_socket() {
+bool MediaThread::read_socket() {
   const TimePoint start_time = io::read_clock();
   if (pool_.get_size() > 1) transfers_.emplace();
+  bool has_input = false;
   for (size_t index = 0; index <= core_->count_sessions(); ++index) {
     const auto datagrams = socket_.receive_batch();
+    has_input |= !datagrams.empty();
     const TimePoint now = io::read_clock();
     for (const ReceivedBatch& datagram : datagrams)
       core_->handle_browser_datagram(now, {datagram.source}, datagram.bytes, datagram.read_delay);
@@ -182,9 +190,10 @@ void MediaThread::read_socket() {
       break;
     }
   }
-  if (!transfers_) return;
+  if (!transfers_) return has_input;
   for (auto& [thread, transfer] : *transfers_) thread->post_transfer(std::move(transfer));
   transfers_.reset();
+  return has_input;
 }
 
 bool MediaThread::transfer_datagram(TimePoint arrival_time, const IceRoute& route,

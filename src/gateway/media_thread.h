@@ -75,7 +75,8 @@ class MediaThread final : private Host {
   void read_input();
   void run_round();
   void run_round_steps(TimePoint start_time);
-  void read_socket();
+  // Returns whether it has read a datagram.
+  bool read_socket();
   // Thread-safe.
   void post_transfer(DatagramList transfer);
   void handle_transfer(const DatagramList& transfer);
