@@ -11,6 +11,8 @@
 namespace listcast::gateway {
 namespace {
 
+// Without input for this long, the thread waits for it instead. Video has shorter gaps.
+constexpr Duration kMaxPollingGap = 2500us;
 // Of the browsers' socket, within a round.
 constexpr Duration kMinReadInterval = 500us;
 constexpr Duration kStatusInterval = 100ms;
@@ -143,7 +145,8 @@ void MediaThread::read_input() {
   round_time_ = io::read_clock();
   sleep_duration_ += round_time_ - start_time;
   loop_.run_once(round_time_);
-  set_polling(read_socket());
+  read_socket();
+  set_polling(round_time_ - input_time_ < kMaxPollingGap);
 }
 
 void MediaThread::run_round() {
@@ -175,14 +178,13 @@ void MediaThread::run_round_steps(TimePoint start_time) {
 
 // Each session also has a socket of its own, so this one gets a read for each. What arrives
 // meanwhile waits for the next round, as it does in those.
-bool MediaThread::read_socket() {
+void MediaThread::read_socket() {
   const TimePoint start_time = io::read_clock();
   if (pool_.get_size() > 1) transfers_.emplace();
-  bool has_input = false;
   for (size_t index = 0; index <= core_->count_sessions(); ++index) {
     const auto datagrams = socket_.receive_batch();
-    has_input |= !datagrams.empty();
     const TimePoint now = io::read_clock();
+    if (!datagrams.empty()) input_time_ = now;
     for (const ReceivedBatch& datagram : datagrams)
       core_->handle_browser_datagram(now, {datagram.source}, datagram.bytes, datagram.read_delay);
     if (datagrams.size() < io::UdpSocket::kReceiveBatchSize ||
@@ -190,10 +192,9 @@ bool MediaThread::read_socket() {
       break;
     }
   }
-  if (!transfers_) return has_input;
+  if (!transfers_) return;
   for (auto& [thread, transfer] : *transfers_) thread->post_transfer(std::move(transfer));
   transfers_.reset();
-  return has_input;
 }
 
 bool MediaThread::transfer_datagram(TimePoint arrival_time, const IceRoute& route,

@@ -75,8 +75,7 @@ class MediaThread final : private Host {
   void read_input();
   void run_round();
   void run_round_steps(TimePoint start_time);
-  // Returns whether it has read a datagram.
-  bool read_socket();
+  void read_socket();
   // Thread-safe.
   void post_transfer(DatagramList transfer);
   void handle_transfer(const DatagramList& transfer);
@@ -109,6 +108,8 @@ class MediaThread final : private Host {
   TimePoint round_time_;
   // Whether rounds start at intervals and read `socket_`, which `loop_` then does not watch.
   bool is_polling_ = true;
+  // When `socket_` last had a datagram.
+  TimePoint input_time_;
   Duration sleep_duration_{};
   // The start of the latest round, on a clock that stops while the thread is idle.
   TimePoint busy_time_;
