@@ -7,7 +7,7 @@
 namespace listcast::browser {
 namespace {
 
-constexpr std::array<Duration, 5> kWaits{0ms, 0ms, 500ms, 1s, 2s};
+constexpr std::array<Duration, 6> kWaits{0ms, 0ms, 500ms, 1s, 2s, 4s};
 constexpr Duration kCalmDuration = 4s;
 constexpr Duration kDecayInterval = 20s;
 
@@ -15,10 +15,12 @@ constexpr Duration kDecayInterval = 20s;
 
 bool MoveDamper::allows_reaction(TimePoint now, const Liveness& active, Reaction reaction) {
   if (!active.is_established || !(active.is_suspect(now) || active.health == "no_relay")) {
+    if (fault_) longest_stall_ = std::max(longest_stall_, now - fault_->start_time);
     fault_.reset();
     return true;
   }
   if (!fault_) {
+    if (now - last_fault_time_ >= kCalmDuration) longest_stall_ = {};
     for (Level* level : {&reaction_level_, &move_level_}) {
       if (now - last_fault_time_ >= kCalmDuration) level->value = 0;
       if (now - level->change_time >= kDecayInterval) level->set_value(now, level->value - 1);
@@ -27,7 +29,14 @@ bool MoveDamper::allows_reaction(TimePoint now, const Liveness& active, Reaction
   }
   last_fault_time_ = now;
   const Level& level = reaction == Reaction::kMove ? move_level_ : reaction_level_;
-  return fault_->has_reaction || now - fault_->start_time >= kWaits[level.value];
+  Duration wait = kWaits[level.value];
+  if (reaction == Reaction::kConnection && wait > 0ms)
+    wait = std::min(wait + longest_stall_, kWaits.back());
+  return fault_->has_reaction || now - fault_->start_time >= wait;
+}
+
+bool MoveDamper::is_damping(TimePoint now) const {
+  return now - last_fault_time_ < kCalmDuration && kWaits[reaction_level_.value] > 0ms;
 }
 
 void MoveDamper::add_reaction(TimePoint now) {

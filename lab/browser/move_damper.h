@@ -13,6 +13,8 @@ class MoveDamper {
  public:
   // Called in each tick, and before a reaction. Returns whether the page may react now.
   bool allows_reaction(TimePoint now, const Liveness& active, Reaction reaction);
+  // Whether the next new connection would wait.
+  bool is_damping(TimePoint now) const;
   // The page has opened a connection or has moved because of the current fault.
   void add_reaction(TimePoint now);
   // The next fault is another connection's.
@@ -35,6 +37,8 @@ class MoveDamper {
   Level reaction_level_;
   Level move_level_;
   TimePoint last_fault_time_;
+  // Of the recent faults that have ended by themselves.
+  Duration longest_stall_{};
   std::optional<Fault> fault_;
 };
 

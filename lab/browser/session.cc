@@ -16,7 +16,9 @@ constexpr Duration kSignalingTimeout = 15s;
 constexpr Duration kReconnectionTimeout = 60s;
 constexpr Duration kHeartbeatInterval = 1s;
 constexpr Duration kStandbyRenewalInterval = 20s;
-// The interval doubles once every gateway has failed twice more.
+// The interval doubles once every gateway has failed twice more. For a standby that is not urgent,
+// at most kMaxRoundSize gateways count.
+constexpr size_t kMaxRoundSize = 2;
 constexpr Duration kMinRetryInterval = 250ms;
 constexpr Duration kMaxRetryInterval = 1s;
 constexpr Duration kMaxStandbyRetryInterval = 8s;
@@ -408,6 +410,7 @@ void Session::open_provisional_standby(const std::string& old_url, bool is_heard
 }
 
 void Session::improve_standby() {
+  if (damper_.is_damping(tick_time_)) return standby_search_.postpone_probe(tick_time_);
   if (is_urgent() || !active_->is_joined || !has_standby() ||
       !active_->liveness.has_media(tick_time_))
     return;
@@ -466,9 +469,10 @@ Duration Session::extend_retry_delay(Duration delay) const {
 
 void Session::schedule_retry() {
   const bool is_interrupted = !active_ || policy_.is_suspecting();
+  const size_t round_size = std::min(gateways_.get_size(), is_urgent() ? SIZE_MAX : kMaxRoundSize);
   const Duration delay = from_seconds(
       std::min(std::ldexp(to_seconds(kMinRetryInterval),
-                          static_cast<int>(failure_count_ / gateways_.get_size() / 2)),
+                          static_cast<int>(failure_count_ / round_size / 2)),
                to_seconds(is_interrupted ? kMaxRetryInterval : kMaxStandbyRetryInterval)));
   retry_time_ = tick_time_ + page_.random.draw_duration(delay / 2, delay * 3 / 2);
 }
@@ -495,7 +499,7 @@ void Session::fail_connection(Connection& connection, const std::string& code, b
   if (!record_.empty()) standby_time_ = tick_time_ + page_.random.draw_duration(0s, jitter);
   target_url_.clear();
   if (!was_active) {
-    if (failed->retry_delay) standby_search_.handle_refusal(tick_time_);
+    if (failed->retry_delay) standby_search_.postpone_probe(tick_time_);
     ++failure_count_;
     return schedule_retry();
   }

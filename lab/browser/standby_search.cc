@@ -31,7 +31,7 @@ std::string StandbySearch::take_better_url(TimePoint now, const std::string& act
   return {};
 }
 
-void StandbySearch::handle_refusal(TimePoint now) {
+void StandbySearch::postpone_probe(TimePoint now) {
   schedule_probe(now, kMinDelayAfterAnswer);
 }
 

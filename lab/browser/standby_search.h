@@ -15,8 +15,8 @@ class StandbySearch {
   // answered, and otherwise "".
   std::string take_better_url(TimePoint now, const std::string& active_url,
                               const std::string& standby_url, const std::string& record);
-  // A gateway has refused a standby for its load.
-  void handle_refusal(TimePoint now);
+  // The gateways seem to be overloaded.
+  void postpone_probe(TimePoint now);
   // The session has another active gateway.
   void reset();
 

@@ -31,7 +31,9 @@ const HEARTBEAT_INTERVAL_MS = 1000;
 // Within so many intervals, a page that wakes has read the messages that waited in its socket.
 const MAX_READ_INTERVAL_COUNT = 5;
 const STANDBY_RENEWAL_INTERVAL_MS = 20_000;
-// The interval doubles once every gateway has failed twice more.
+// The interval doubles once every gateway has failed twice more. For a standby that is not urgent,
+// at most MAX_ROUND_SIZE gateways count.
+const MAX_ROUND_SIZE = 2;
 const MIN_RETRY_INTERVAL_MS = 250;
 const MAX_RETRY_INTERVAL_MS = 1000;
 const MAX_STANDBY_RETRY_INTERVAL_MS = 8000;
@@ -335,6 +337,7 @@ export class GatewaySession {
   private improveStandby(): void {
     const { active, standby, record } = this;
     const { nowMs } = this.ticker;
+    if (this.damper.isDamping(nowMs)) return this.standbySearch.postponeProbe(nowMs);
     if (this.isUrgent() || !active?.isJoined || !active.liveness.hasMedia(nowMs)) return;
     if (!standby?.liveness.isEstablished || !record) return;
     const url = this.standbySearch.takeBetterUrl(nowMs, active.url, standby.url, record);
@@ -456,8 +459,9 @@ export class GatewaySession {
 
   private scheduleRetry(): void {
     const isUrgent = !this.active || this.policy.suspicionTimeMs !== undefined;
+    const roundSize = Math.min(this.gateways.size, this.isUrgent() ? Infinity : MAX_ROUND_SIZE);
     const delayMs = Math.min(
-      MIN_RETRY_INTERVAL_MS * 2 ** Math.floor(this.failureCount / this.gateways.size / 2),
+      MIN_RETRY_INTERVAL_MS * 2 ** Math.floor(this.failureCount / roundSize / 2),
       isUrgent ? MAX_RETRY_INTERVAL_MS : MAX_STANDBY_RETRY_INTERVAL_MS,
     );
     this.retryTimeMs = this.ticker.nowMs + delayMs * (0.5 + Math.random());
@@ -611,7 +615,7 @@ export class GatewaySession {
       }
       return this.handleActiveFailure(connection.url, error);
     }
-    if (retryDelayMs !== undefined) this.standbySearch.handleRefusal(this.ticker.nowMs);
+    if (retryDelayMs !== undefined) this.standbySearch.postponeProbe(this.ticker.nowMs);
     this.standby = this.targetUrl = undefined;
     ++this.failureCount;
     this.scheduleRetry();

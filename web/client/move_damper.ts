@@ -1,7 +1,7 @@
 import type { Liveness } from "./liveness.js";
 
 // By the level, which counts the recent reactions. Two failures in a row are no reason to wait.
-const WAITS_MS = [0, 0, 500, 1000, 2000];
+const WAITS_MS = [0, 0, 500, 1000, 2000, 4000];
 // Faults that are further apart are independent.
 const CALM_DURATION_MS = 4000;
 // While they continue, the wait still falls this often, since another gateway may be unaffected.
@@ -30,16 +30,20 @@ export class MoveDamper {
   private readonly reactionLevel = new Level();
   private readonly moveLevel = new Level();
   private lastFaultTimeMs = -Infinity;
+  // Of the recent faults that have ended by themselves.
+  private longestStallMs = 0;
   // Present while the active connection has a fault.
   private fault?: { startTimeMs: number; hasReaction: boolean };
 
   /** Call it in each tick, and before a reaction. Returns whether the page may react now. */
   allowsReaction(nowMs: number, active: Liveness, reaction: Reaction): boolean {
     if (!active.isEstablished || !(active.isSuspect(nowMs) || active.health === "no_relay")) {
+      if (this.fault) this.longestStallMs = Math.max(this.longestStallMs, nowMs - this.fault.startTimeMs);
       this.fault = undefined;
       return true;
     }
     if (!this.fault) {
+      if (nowMs - this.lastFaultTimeMs >= CALM_DURATION_MS) this.longestStallMs = 0;
       for (const level of [this.reactionLevel, this.moveLevel]) {
         if (nowMs - this.lastFaultTimeMs >= CALM_DURATION_MS) level.value = 0;
         if (nowMs - level.changeTimeMs >= DECAY_INTERVAL_MS) level.setValue(nowMs, level.value - 1);
@@ -47,8 +51,16 @@ export class MoveDamper {
       this.fault = { startTimeMs: nowMs, hasReaction: false };
     }
     this.lastFaultTimeMs = nowMs;
-    const waitMs = WAITS_MS[(reaction === "move" ? this.moveLevel : this.reactionLevel).value] ?? 0;
+    let waitMs = WAITS_MS[(reaction === "move" ? this.moveLevel : this.reactionLevel).value] ?? 0;
+    // A connection that would replace one that is about to return is wasted.
+    if (reaction === "connection" && waitMs > 0)
+      waitMs = Math.min(waitMs + this.longestStallMs, Math.max(...WAITS_MS));
     return this.fault.hasReaction || nowMs - this.fault.startTimeMs >= waitMs;
+  }
+
+  /** Whether the next new connection would wait. */
+  isDamping(nowMs: number): boolean {
+    return nowMs - this.lastFaultTimeMs < CALM_DURATION_MS && !!WAITS_MS[this.reactionLevel.value];
   }
 
   /** The page has opened a connection or has moved because of the current fault. */

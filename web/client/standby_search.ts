@@ -43,8 +43,8 @@ export class StandbySearch {
     return undefined;
   }
 
-  /** A gateway has refused a standby for its load. */
-  handleRefusal(nowMs: number): void {
+  /** The gateways seem to be overloaded. */
+  postponeProbe(nowMs: number): void {
     this.scheduleProbe(nowMs, MIN_DELAY_AFTER_ANSWER_MS);
   }
 

@@ -206,3 +206,16 @@ test("a drain during a search that has found no partition has a handover", async
   await service.clock.runFor(500);
   deepEqual(service.listMessages("resume").map(({ handover }) => handover), [true]);
 });
+
+test("long stalls of all gateways make the room open few connections", async () => {
+  const service = new FakeService(4, 4);
+  await service.connectRoom();
+  for (let round = 0; round < 6; ++round) {
+    for (const gateway of service.gateways) gateway.link = "silent";
+    await service.clock.runFor(2600);
+    for (const gateway of service.gateways) gateway.link = "up";
+    await service.clock.runFor(600);
+  }
+  const count = service.listMessages("standby").length;
+  deepEqual([Math.max(count, 5), service.room.state], [5, "connected"]);
+});

@@ -46,7 +46,7 @@ void ControlChannel::set_roster_version(TimePoint now, uint64_t version) {
     attempt_count_ = 0;
     send_time_ = kNever;
   }
-  roster_version_ = version;
+  if (std::exchange(roster_version_, version) != version) roster_change_time_ = now;
   // By then the directory has normally pushed the roster to the peer too.
   send_time_ = std::min(send_time_, now + kTiming.max_round_trip / 2);
 }
@@ -67,6 +67,7 @@ bool ControlChannel::handle_message(TimePoint now, const proto::ControlMessage& 
     timed_send_time_.reset();
   }
   if (message.has_send_time_ms()) peer_send_time_ms_ = message.send_time_ms();
+  if (is_roster_withheld(now)) restart_retransmission(now);
   unanswered_time_ = kNever;
   if (message.needs_reply()) reply_time_ = now;
   has_unanswered_offer_ |= message.offers_roster();
@@ -113,7 +114,7 @@ std::optional<ControlChannel::Transmission> ControlChannel::poll_transmission(
   transmission.is_for_all_locators = now - unanswered_time_ >= silence_timeout + 2 * local_delay ||
                                      acknowledged_version_ < failover_state_version_;
   transmission.is_roster_unconfirmed = peer_roster_version_ < roster_version_;
-  transmission.needs_roster = transmission.is_roster_unconfirmed &&
+  transmission.needs_roster = transmission.is_roster_unconfirmed && !is_roster_withheld(now) &&
                               now >= roster_lag_time_ + kTiming.max_round_trip + local_delay;
   transmission.can_peer_request_roster =
       peer_accepts_offers_ && now - unanswered_time_ < kMaxRetransmissionTimeout + local_delay;
@@ -121,6 +122,15 @@ std::optional<ControlChannel::Transmission> ControlChannel::poll_transmission(
   send_time_ =
       now + advance_backoff(ends_gap ? 0ns : round_trip_time_, attempt_count_) + 2 * local_delay;
   return transmission;
+}
+
+// A vanished member would otherwise get the roster from all others until it expires. Each version is
+// still sent for a while, since the peer may only be unable to answer. A peer that has never
+// answered may need the roster to learn of this member.
+bool ControlChannel::is_roster_withheld(TimePoint now) const {
+  return has_peer_state() && peer_roster_version_ < roster_version_ &&
+         now - kTiming.hold_down_time >= unanswered_time_ &&
+         now - 2 * kTiming.convergence_time >= roster_change_time_;
 }
 
 TimePoint ControlChannel::get_next_deadline() const {

@@ -71,6 +71,9 @@ class ControlChannel {
   bool is_synchronized() const;
 
  private:
+  // Whether the peer has to answer before it gets the roster again.
+  bool is_roster_withheld(TimePoint now) const;
+
   // Members' states depend on each other, as forwarders on offers, and can oscillate.
   TokenBucket change_limit_{/*tokens_per_second=*/5, /*capacity=*/10};
   TokenBucket failover_limit_{/*tokens_per_second=*/2, /*capacity=*/3};
@@ -90,6 +93,7 @@ class ControlChannel {
   bool peer_accepts_offers_ = false;
   // Since when the peer's roster is not known to be as new as this member's.
   TimePoint roster_lag_time_;
+  TimePoint roster_change_time_;
   // When the oldest message that the peer has not answered was sent.
   TimePoint unanswered_time_ = kNever;
   TimePoint send_time_ = kNever;

@@ -20,5 +20,30 @@ TEST(ControlChannelTest, OscillatingStateIsSentAtABoundedRateAndAFailoverAtOnce)
   EXPECT_TRUE(channel.poll_transmission(now).has_value());
 }
 
+TEST(ControlChannelTest, SilentPeerGetsEachRosterBrieflyAndAgainAsSoonAsItAnswers) {
+  ControlChannel channel;
+  TimePoint now{1000s};
+  proto::ControlMessage answer;
+  answer.set_state_version(1);
+  answer.set_state("state");
+  channel.handle_message(now, answer);
+  const auto count_rosters = [&](Duration duration) {
+    int count = 0;
+    for (const TimePoint end_time = now + duration; now < end_time; now += 10ms) {
+      const auto transmission = channel.poll_transmission(now);
+      count += transmission && transmission->needs_roster ? 1 : 0;
+    }
+    return count;
+  };
+  channel.set_roster_version(now, 1);
+  EXPECT_GE(count_rosters(6s), 5);
+  EXPECT_EQ(count_rosters(20s), 0);
+  channel.set_roster_version(now, 2);
+  EXPECT_GE(count_rosters(2s), 2);
+  EXPECT_EQ(count_rosters(20s), 0);
+  channel.handle_message(now, answer);
+  EXPECT_EQ(count_rosters(10ms), 1);
+}
+
 }  // namespace
 }  // namespace listcast::client
