@@ -42,7 +42,16 @@ is longer than its uplink and the downlink together keep a packet. A one-way par
 
 **That timeout is gone.** A collapsed run on 74 machines delivered 37 packets of one flow out of order. With relay queues of up to 5 s, 3 of 1,990 seeds of `BrowserOrderTest` do the same,
 and those three pass without the timeout. A longer one would only make the fault rarer. The price: a member that moves does not hear a sender that receives nothing from it on any path, until that ends.
-`SenderThatDoesNotHearOfTheMoveIsDeliveredAgain` now expects that check to fail, and requires delivery within 1 s of that end. An independent reviewer found this looser, and the trade right.
+
+**The sender is told in a smaller message.** Without a bound on delays, nothing but an answer proves that a packet was sent after the move. But a sender that keeps sending gets its relay's feedback, so small datagrams reach it.
+From 200 ms without an answer, the new host therefore also sends its epoch without its state, between the retransmissions, so that it shares no datagram with them. The sender's resumption point is the answer, and
+needs no acknowledgement of the state. `SenderThatDoesNotHearOfTheMoveIsDeliveredAgain`, whose sender receives at most 100 bytes per datagram, passes 120 of 120 seeds, and the tests of the order 393 of 393.
+These messages end after 5 s of silence, so that a vanished peer costs no more than before.
+
+| Not built | Why |
+|---|---|
+| The timeout, for packets that no relay has marked as delayed | A path has up to seven hops, and their allowances add up to more than a useful timeout. The order would only be likely. |
+| A barrier through the sender's relays | It does not pass the sender's uplink. |
 
 Video was exempt at first, since it starts at a keyframe. That was wrong once whole calls moved together: in 1 of 300 simulator seeds, a sender that had just moved
 sent a keyframe, which the receiver got at its old gateway and, 100 ms later, at its new one. Video now follows the same rule, and the sender requests a keyframe when it learns of the move.

@@ -51,3 +51,19 @@ every packet, and gaps of at most 48 ms in audio and 54 ms in video. Joins and v
 | A refused join multiplies the retry time by its waiting time in units of 2 s, up to 5 | At most 8 attempts per gateway in 30 s, instead of 16 |
 | A WebSocket's opening and closing handshakes end after 10 s | The lab's pages had kept abandoned sockets to stalled gateways for 24 hours. Not measured. |
 | A page returns to its first gateway also within a site | Survivors no longer keep a failed machine's load until its calls end. This became possible with the [handover](lossless-gateway-moves.md). |
+
+## Stalls of seconds
+
+The waits ended at 2 s, so longer stalls were not damped. Simulated: 100 to 140 muted browsers in five sites with two joins per second, and sites that stall for 2.5 s in every 3 to 3.5 s, for 40 s. Without a fault, the pages open 140 sockets in that time.
+
+| Rule; each row adds to the one above | Sockets in the first 15 s | In the next 25 s | Moves in those |
+|---|---|---|---|
+| Waits of up to 2 s | 1,808 | 2,442 | 285 |
+| A further level of 4 s. A failed standby backs off after four failures, not after two per gateway, and no better standby is probed for 20 to 40 s. | 1,747 | 955 | 219 |
+| A new connection that has to wait also waits as long as the longest recent stall | 981 | 726 | 185 |
+
+That is still nine times the rate without a fault, since every page, also each joiner, starts at level 0. With 30% or 60% loss on all links instead, the last 25 s have about 430 sockets, against 470 to 500 before.
+Simulated gateways take no time and WebSockets no bandwidth, so this measures the load that pages add, and not whether a saturated network recovers.
+
+Members also sent a vanished peer the whole roster every 0.8 s through three relays. After 5 s of silence, they now send each version for 2 s only, and again as soon as the peer answers, which adds a round trip after a long partition.
+A member that has never heard the peer continues, since that peer may not know it. When 30% of 250 muted browsers vanish during churn, the gateways send relays 2.7 Mbit/s instead of 3.7, and 0.5 before.

@@ -470,10 +470,9 @@ Duration Session::extend_retry_delay(Duration delay) const {
 void Session::schedule_retry() {
   const bool is_interrupted = !active_ || policy_.is_suspecting();
   const size_t round_size = std::min(gateways_.get_size(), is_urgent() ? SIZE_MAX : kMaxRoundSize);
-  const Duration delay = from_seconds(
-      std::min(std::ldexp(to_seconds(kMinRetryInterval),
-                          static_cast<int>(failure_count_ / round_size / 2)),
-               to_seconds(is_interrupted ? kMaxRetryInterval : kMaxStandbyRetryInterval)));
+  const Duration delay = from_seconds(std::min(
+      std::ldexp(to_seconds(kMinRetryInterval), static_cast<int>(failure_count_ / round_size / 2)),
+      to_seconds(is_interrupted ? kMaxRetryInterval : kMaxStandbyRetryInterval)));
   retry_time_ = tick_time_ + page_.random.draw_duration(delay / 2, delay * 3 / 2);
 }
 

@@ -72,15 +72,16 @@ bool ControlChannel::handle_message(TimePoint now, const proto::ControlMessage& 
   if (message.needs_reply()) reply_time_ = now;
   has_unanswered_offer_ |= message.offers_roster();
   peer_accepts_offers_ |= message.accepts_offers() || message.offers_roster();
-  const bool has_state = message.has_state() || (message.has_state_without_labels() &&
-                                                 message.label_version() <= peer_state_version_);
-  if (!has_state || message.state_version() <= peer_state_version_) return false;
   // A peer that has resumed elsewhere lacks what it has acknowledged.
-  if (message.state_version() >> kEpochShift > peer_state_version_ >> kEpochShift) {
+  if (const uint32_t epoch = message.state_version() >> kEpochShift; epoch > get_peer_epoch()) {
+    announced_epoch_ = std::max(announced_epoch_, epoch);
     peer_roster_version_ = message.roster_version();
     peer_accepts_offers_ = false;
     resend_state(now);
   }
+  const bool has_state = message.has_state() || (message.has_state_without_labels() &&
+                                                 message.label_version() <= peer_state_version_);
+  if (!has_state || message.state_version() <= peer_state_version_) return false;
   peer_state_version_ = message.state_version();
   return true;
 }
@@ -96,7 +97,12 @@ std::optional<ControlChannel::Transmission> ControlChannel::poll_transmission(
   message.set_accepts_offers(std::exchange(has_unanswered_offer_, false));
   if (const auto time = std::exchange(peer_send_time_ms_, std::nullopt))
     message.set_echoed_time_ms(*time);
-  if (is_synchronized() || now < send_time_) return transmission;
+  const bool is_move_unconfirmed = acknowledged_version_ >> kEpochShift < get_epoch();
+  if (is_move_unconfirmed) message.set_state_version(state_version_);
+  if (is_synchronized() || now < send_time_) {
+    transmission.is_for_all_locators = is_move_unconfirmed && unanswered_time_ != kNever;
+    return transmission;
+  }
 
   message.set_needs_reply(true);
   message.set_send_time_ms(to_timestamp(now));
@@ -121,11 +127,17 @@ std::optional<ControlChannel::Transmission> ControlChannel::poll_transmission(
   const bool ends_gap = acknowledged_version_ < failover_state_version_;
   send_time_ =
       now + advance_backoff(ends_gap ? 0ns : round_trip_time_, attempt_count_) + 2 * local_delay;
+  // A peer's media cannot start here until it knows of the move. Its downlink may pass nothing but
+  // the feedback that keeps it sending, so a message that is as small follows in its own datagram.
+  if (const Duration silence = now - unanswered_time_; is_move_unconfirmed &&
+                                                       silence >= kTiming.max_round_trip / 2 &&
+                                                       silence < kTiming.hold_down_time)
+    reply_time_ = now + (send_time_ - now) / 2;
   return transmission;
 }
 
-// A vanished member would otherwise get the roster from all others until it expires. Each version is
-// still sent for a while, since the peer may only be unable to answer. A peer that has never
+// A vanished member would otherwise get the roster from all others until it expires. Each version
+// is still sent for a while, since the peer may only be unable to answer. A peer that has never
 // answered may need the roster to learn of this member.
 bool ControlChannel::is_roster_withheld(TimePoint now) const {
   return has_peer_state() && peer_roster_version_ < roster_version_ &&

@@ -66,6 +66,8 @@ class ControlChannel {
   uint32_t get_epoch() const { return state_version_ >> kEpochShift; }
   // The newest epoch of the peer that this member has heard from.
   uint32_t get_peer_epoch() const { return peer_state_version_ >> kEpochShift; }
+  // The same, but also from a message without a state.
+  uint32_t get_announced_epoch() const { return announced_epoch_; }
   bool has_peer_state() const { return peer_state_version_ > 0; }
   // Whether the peer has acknowledged this member's state and roster version.
   bool is_synchronized() const;
@@ -87,6 +89,7 @@ class ControlChannel {
   // The state version that last reported a failover.
   uint64_t failover_state_version_ = 0;
   uint64_t peer_state_version_ = 0;
+  uint32_t announced_epoch_ = 0;
   uint64_t roster_version_ = 0;
   uint64_t peer_roster_version_ = 0;
   bool has_unanswered_offer_ = false;

@@ -117,13 +117,15 @@ bool ControlPlane::handle_message(TimePoint now, MemberId sender, ByteView bytes
   const bool awaited_acknowledgement =
       peer->channel.get_acknowledged_version() <
       std::max(peer->forwarder_state_version, std::ranges::max(peer->release_state_versions));
+  const uint32_t previous_epoch = peer->channel.get_announced_epoch();
   const bool has_new_state = peer->channel.handle_message(now, message);
   if (has_new_state) {
     if (!message.has_state()) restore_labels(peer->restrictions.get_announced_tracks(), state);
     apply_state(now, *peer, std::move(state));
   }
   next_deadline_ = std::min(next_deadline_, peer->channel.get_next_deadline());
-  return has_new_state || awaited_acknowledgement;
+  return has_new_state || awaited_acknowledgement ||
+         peer->channel.get_announced_epoch() != previous_epoch;
 }
 
 void ControlPlane::publish_state(TimePoint now, proto::PeerState shared_state) {

@@ -8,9 +8,10 @@ bool has_answered_move(const Peer& sender, uint64_t epoch) {
   const ControlChannel& channel = sender.channel;
   const proto::PeerState& state = sender.remote_state;
   // Release 0.5.0 sends no resumption point.
-  return channel.get_acknowledged_version() >> kEpochShift == channel.get_epoch() &&
-         channel.get_peer_epoch() >= epoch &&
-         (!state.has_resumption_point() || state.resumption_point().epoch() >= channel.get_epoch());
+  const uint64_t answered_epoch = state.has_resumption_point()
+                                      ? state.resumption_point().epoch()
+                                      : channel.get_acknowledged_version() >> kEpochShift;
+  return channel.get_peer_epoch() >= epoch && answered_epoch >= channel.get_epoch();
 }
 
 // Whether the sender has sent the packet before it learned of this member's move.

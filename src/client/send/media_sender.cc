@@ -74,8 +74,8 @@ void MediaSender::update_tracks(TimePoint now) {
 
 void MediaSender::mark_resumption_point(TimePoint now, Peer& peer) {
   proto::ResumptionPoint& point = peer.resumption_point;
-  if (point.epoch() == peer.channel.get_peer_epoch()) return;
-  point.set_epoch(peer.channel.get_peer_epoch());
+  if (point.epoch() == peer.channel.get_announced_epoch()) return;
+  point.set_epoch(peer.channel.get_announced_epoch());
   point.clear_next_sequences();
   for (size_t id = 0; id < tracks_.size(); ++id) {
     point.add_next_sequences(tracks_[id].next_sequence);

@@ -1,5 +1,4 @@
 // A browser outlives the cores that serve it, so the order of its packets spans all of them.
-#include "tests/support/known_issue.h"
 #include "tests/unit/client/call_fixture.h"
 
 namespace listcast::client {
@@ -157,8 +156,7 @@ TEST_P(BrowserOrderTest, SenderThatDoesNotHearOfTheMoveIsDeliveredAgain) {
   browsers_[1].host->port.is_stopped = true;
   resume_browser(browsers_[1], browsers_[1].host->site);
   run_call(2s);
-  testing::expect_known_issue(
-      [&] { EXPECT_GT(browsers_[1].capture_times[sender.member_id], now() - 200ms); });
+  EXPECT_GT(browsers_[1].capture_times[sender.member_id], now() - 200ms);
   sender.downlink.mtu = 1500;
   run_call(1s);
   EXPECT_GT(browsers_[1].capture_times[sender.member_id], now() - 200ms);
