@@ -117,8 +117,11 @@ TILES_SCRIPT = """
         }
     };
     const [kind, url, token, speaker] = values;
-    const client = window.testRoom = kind === "livekit"
-        ? new livekit.Room({ adaptiveStream: true, dynacast: true })
+    // LiveKit's default for 720p is 1.7 Mbit/s, and that of our client 1.5.
+    const videoEncoding = kind === "livekit_1500k" ? { maxBitrate: 1_500_000 } : undefined;
+    const publishDefaults = { videoEncoding };
+    const client = window.testRoom = kind.startsWith("livekit")
+        ? new livekit.Room({ adaptiveStream: true, dynacast: true, publishDefaults })
         : new (await import("./client/index.js")).Room();
     window.tiles = {};
     window.resizeTile = (identity, width) => tiles[identity].style =
@@ -201,7 +204,7 @@ def start_tiled_call(make_cluster, packages, camera_file, kind, member_count):
     with LiveKitMeeting(cluster, "call", packages) as meeting:
         members = []
         for identity in map(str, range(member_count)):
-            if kind == "livekit":
+            if kind.startswith("livekit"):
                 member = meeting.start_browser_client(flags)
                 token = meeting.create_livekit_token(identity)
             else:
@@ -217,7 +220,7 @@ def start_tiled_call(make_cluster, packages, camera_file, kind, member_count):
 
 
 @pytest.mark.parametrize("member_count", [5, 6, 8])
-@pytest.mark.parametrize("kind", ["previous", "own", "livekit"])
+@pytest.mark.parametrize("kind", ["previous", "own", "livekit", "livekit_1500k"])
 def test_egress(make_cluster, livekit_packages, camera_file, kind, member_count):
     with start_tiled_call(make_cluster, livekit_packages, camera_file, kind, member_count) as call:
 

@@ -43,6 +43,8 @@ lk::TrackInfo describe_track(const SourceDescription& source) {
   lk::TrackInfo track;
   if (auth::is_valid_utf8(source.label)) track.set_name(source.label);
   track.set_source(livekit::get_label_source(source.label));
+  // No track says whether it is.
+  track.set_stereo(source.kind == TrackKind::kAudio && track.source() != lk::MICROPHONE);
   if (source.kind == TrackKind::kAudio) return track;
   track.set_width(kDefaultWidth);
   track.set_height(kDefaultHeight);

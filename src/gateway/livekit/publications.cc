@@ -1,6 +1,7 @@
 #include "gateway/livekit/publications.h"
 
 #include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include "gateway/local_tracks.h"
@@ -42,9 +43,15 @@ std::string choose_mime_type(const lk::AddTrackRequest& request) {
 
 }  // namespace
 
-void apply_redundancy_option(const lk::TrackInfo& track, webrtc::MediaSection& section) {
-  if (!track.disable_red()) return;
-  for (webrtc::PayloadFormat& format : section.formats) format.red_payload_type.reset();
+void apply_audio_options(const lk::TrackInfo& track, webrtc::MediaSection& section) {
+  if (section.media != "audio") return;
+  for (webrtc::PayloadFormat& format : section.formats) {
+    if (track.disable_red()) format.red_payload_type.reset();
+    if (track.disable_dtx()) absl::StrReplaceAll({{"usedtx=1", "usedtx=0"}}, &format.parameters);
+    // RFC 7587, section 7.
+    const std::string_view stereo = section.can_send ? ";stereo=1" : ";sprop-stereo=1";
+    if (track.stereo() && !format.parameters.ends_with(stereo)) format.parameters += stereo;
+  }
 }
 
 std::string format_mime_type(TrackKind kind, std::string_view codec) {
@@ -99,6 +106,11 @@ const LiveKitPublications::Track& LiveKitPublications::add_track(
   info.set_source(request.source());
   info.set_encryption(request.encryption());
   info.set_disable_red(request.disable_red() || request.encryption() != lk::Encryption::NONE);
+  const auto has_feature = [&](lk::AudioTrackFeature feature) {
+    return std::ranges::count(request.audio_features(), feature) > 0;
+  };
+  info.set_stereo(request.stereo() || has_feature(lk::TF_STEREO));
+  info.set_disable_dtx(request.disable_dtx() || has_feature(lk::TF_NO_DTX));
   info.set_mime_type(choose_mime_type(request));
   *info.mutable_layers() = request.layers();
   lk::SimulcastCodecInfo& codec = *info.add_codecs();
@@ -198,7 +210,7 @@ void LiveKitPublications::complete_offer(TimePoint now, OfferRequest& request) {
   for (const Track& track : tracks_) {
     if (track.mid.empty()) continue;
     webrtc::MediaSection& section = *find_section(track);
-    apply_redundancy_option(track.info, section);
+    apply_audio_options(track.info, section);
     // The answer names only the first format.
     std::stable_partition(
         section.formats.begin(), section.formats.end(), [&](const webrtc::PayloadFormat& format) {

@@ -59,9 +59,9 @@ class LiveKitPublications {
   std::set<std::string> retired_ids_;
 };
 
-// Removes RED from `section` if `track` forbids it. A browser would encrypt a RED packet as one
-// frame.
-void apply_redundancy_option(const lk::TrackInfo& track, webrtc::MediaSection& section);
+// Gives `section` the stereo and the DTX of `track`, and removes RED if that forbids it. A browser
+// would encrypt a RED packet as one frame.
+void apply_audio_options(const lk::TrackInfo& track, webrtc::MediaSection& section);
 // Returns a name such as "video/vp8".
 std::string format_mime_type(TrackKind kind, std::string_view codec);
 

@@ -99,7 +99,7 @@ void LiveKitSubscriptions::complete_offer(OfferRequest& request) {
   const auto assign_section = [&](webrtc::MediaSection& section, const Track& track) {
     if ((section.media == "video") != (track.info.type() == lk::VIDEO)) return false;
     const std::string& sid = assigned_sids_[section.mid] = track.info.sid();
-    apply_redundancy_option(track.info, section);
+    apply_audio_options(track.info, section);
     request.subscriptions[track.source] = section.mid;
     request.options.media_stream_ids[track.source] = {
         livekit::format_participant_sid(track.source.member_id) + "|" + sid, sid};
