@@ -77,7 +77,7 @@ void apply_signal_requests(ByteView input) {
     subscriptions.set_tracks({});
     if ((bits & 1) == 0) subscriptions.set_tracks({{track.sid(), {{2, 0}, track}}});
     subscriptions.take_requirement();
-    subscriptions.get_video_preference(2);
+    subscriptions.describe_video_demand(2);
     if (!request.has_offer()) return;
     gateway::OfferRequest offer{kOffer};
     offer.offer.sections[0].track_id = "c";
