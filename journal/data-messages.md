@@ -45,8 +45,25 @@ each failover lost those of the outage, with a notice unless they were the first
 - **A silent recipient** would stop the sender for 15 s, so a message is released after 300 ms without progress. The token says so first, and the next gateway then reports `interrupted`.
   So it does for a message above the congestion window, whose beginning had to be acknowledged.
 - **The first message:** `livekit-client` and Flutter replay nothing for a `last_message_seq` of 0, and drop packet 1 for a value of 1. The gateway sends an RPC at the join, whose replies use that number.
-- **Repetitions:** Rust's SDK numbered packets a year before it dropped repeated ones, so the gateway skips what the `SyncState` names. SDKs without numbers can still get a few twice if both ends move.
-  An exact fix needs a refreshed token before each delivery, 3 kB each, and was not built.
+- **Repetitions:** Rust's SDK numbered packets a year before it dropped repeated ones, so the gateway skips what the `SyncState` names.
+
+## When both ends move
+
+A receiver that has forgotten its ids got the last few messages twice if their sender moved too: the sender's next gateway took them for new ones.
+
+| Option | Why not, or why |
+|---|---|
+| The receiver's token names each delivery | 3 kB per message, and nothing orders the token before the delivery. |
+| The sender's token leases a range of numbers | Wrong if the WebSocket fails while the media path works. |
+| The repetitions end when the sender falls silent | A lost retransmission looks the same, and a steady flow is never silent. |
+| **The next gateway sends an RPC, and all before the reply may be repeated** | Exact, because the reply is in the same ordered stream. Such a receiver refuses them, and the sender reports that. Our browser client marks them itself. |
+
+A sender without RPCs gets a timeout of 15 s instead, and only if its token says that it was sending. That flag shares the race of the first option.
+
+Reading the SDKs showed a second cause. `livekit-client` replays its last packet at each resumption, and Swift's SDK up to 2.5 MB, while receivers forget ids after 30 s. A test showed an old
+message reaching a member that had joined later. The token now names the completed packets within 1 s, which costs a sending client one token per second.
+
+An independent tester also saw a lossy message twice, at both gateways of a browser, after a relay's failure. Each now names the receiver's epoch.
 
 ## A steady flow postponed its own retransmission
 

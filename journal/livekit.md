@@ -23,12 +23,12 @@ The refreshed token is the backend's JWT with a record and a state appended, so 
 | What | How it stays right although the token is old |
 |---|---|
 | SRTP and DTLS keys, sealed | OpenSSL cannot import a connection, so `DtlsRecordLayer` seals the records of data channels, at every gateway. OpenSSL's state is freed as for our own client. |
-| Nonces | Each gateway starts 2^18 SSRCs and a random amount later, also for its RTCP, and 2^20 records later with a random explicit nonce. The token with these numbers precedes the answer. |
+| Nonces | The first SSRC, also of RTCP, counts 100 µs since the handshake. Records have a random explicit nonce. The first version added 2^18 and a random amount below that to an unauthenticated number in the token, so two uses of one token shared SSRCs about once in 3,000 (calculated). |
 | Rollover counts | The first packet of a stream is tried with five counts. |
 | Transport-wide numbers | They jump by 2^14, and the token is refreshed after 2^13. |
 | Simulcast SSRCs | Chromium stops sending RIDs once they are acknowledged. |
 
-The price: whoever has a gateway key and a refreshed token can decrypt that client's recorded traffic. Gateways see the media anyway.
+The price: whoever has a gateway key and a refreshed token can decrypt that client's recorded traffic. Gateways see the media anyway. No design without state at the gateways avoids that, because any of them must open the token with a key that it had before.
 
 The gateway answers a resumption before it uses the record, and uses it only when the client has answered. A paused gateway that wakes up would otherwise take
 the membership from the gateway that the client has found meanwhile. For the same reason, no WebSocket is accepted whose FIN has already arrived.
@@ -56,7 +56,7 @@ The client's answer is then applied like an offer. Sections are assigned by the 
 | Swift sends its `SyncState` only once its connection works. | The token lists the sections, and the gateway offers after 300 ms of silence. |
 | Protocols below 13 take any `LeaveRequest` for the end. | A drain closes the WebSocket instead. |
 | Old SDKs name recipients by sid. | Ignoring that would have broadcast a private message. |
-| `rtc-node` 0.13 waits for the close of a silent WebSocket: 31 s. | The load balancer's tunnel timeout is 6 s. Closing all sessions of a gateway that fails its check would also cut those of a draining one. |
+| `rtc-node` 0.13 waits for the close of a silent WebSocket: 31 s. | See [below](#a-paused-gateway). |
 
 Publishing and unpublishing in a loop ended `rtc-node` 0.13 after 97 rounds, at the limit of 96 sections, and slowed `livekit-client` 1.15 from 0.25 to 0.6 s a round with an offer of 226 kB.
 Beyond eight inactive sections the answer rejects them, and libwebrtc reuses them: 34 kB after 80 rounds. `rtc-node` 1.2 failed after 87, because tracks that ended before their offer still counted.
@@ -88,7 +88,25 @@ A first comparison showed 4.3 to 4.6% of a core for LiveKit's client against 3.6
 With equal traffic (20,200 to 21,100 packets in 15 s), three runs gave 4.58, 4.71 and 4.76% against 4.64, 4.86 and 4.95%. With continued transports, on a busier machine, six gave
 6.70, 6.85, 7.79, 7.87, 7.35 and 7.12% against 6.46, 6.53, 7.00, 7.73, 7.35 and 7.05%.
 
-## Egress with thumbnails
+## What the SDKs of phones do on reconnection
 
-At 20 frames per second, release 0.5.0's browsers lacked CPU time, and five members received 3,667 kbit/s each, against 2,149 with our client and 2,442 with LiveKit's. At 10 they reached their bit rates: 6,363, 2,058 and 2,325.
-With eight members the release was limited again, to 7,806 and 4,959. The large tile sets the floor: 1.5 Mbit/s for our client and 1.7 for LiveKit's, so calls of four or fewer cannot reach a third.
+Read from the sources of December 2026. None was run.
+
+| Found | Consequence |
+|---|---|
+| Android resumes only when its WebSocket closes, and OkHttp reports a close frame only after the client's own. | It gets a FIN without a close frame. Before, a drain or a failed path did not move it. |
+| Android captures its token once for all attempts. | See the nonces above. The record's age in seconds is a lower bound of the attempt, and a gateway remembers a record whose member has left. Before, it would have presented that for 60 s. |
+| Android and Flutter wait for a timeout if the WebSocket closes before the `JoinResponse`. | Phones get every refusal as an HTTP status. |
+| Flutter sends its `SyncState` and its offer concurrently. | An offer waits 300 ms for it, and a later one still restores the tracks. Before, they stayed unpublished. An independent tester saw that symptom once with `rtc-node`, for 50 s; its cause there is not proven. |
+| libwebrtc invents an id for a track that an earlier sender has had. | Real: a track that `rtc-node` or `livekit-client` 1 published again never arrived. |
+| Only the request for a track says that it is stereo, or has no DTX. | Real: `livekit-client` sent mono. |
+
+An independent tester found that a resumption reported the record's older roster, and that the Rust SDK took a withheld member for one that had left.
+The token now has the roster version and a hash of each member's tracks that the client knows.
+
+## A paused gateway
+
+`rtc-node` 0.13 and Android wait for the end of a silent WebSocket. A tunnel timeout of 6 s bounded that, and closing all sessions at a failed check would have cut those of a draining gateway.
+HAProxy can tell the two apart: status 503 only stops new clients, and a timeout closes the sessions. The video gap is 1.3 to 1.8 s for `rtc-node` 0.13, and fell from 1.9 to 3.1 s to 1.6 to 2.0 s for the others.
+
+A close frame without a `LeaveRequest` does not count as a leave, because SDKs also send one before they resume.
