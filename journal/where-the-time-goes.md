@@ -94,7 +94,23 @@ under 10,000. Each browser also has two WebSockets, and a process here may have 
 | 3. Does a change of the fleet reach 1,000 nodes within 10 s? Do a cold start and a restore lose nothing when machines lose power? | 26 machines | [Yes](../docs/scale.md#fleet-changes-and-power-loss). |
 | 4. Does a fifth survive with [fewer pushes](bug-abandoned-watchers.md) and damped moves? | 85 machines, 336 cores | It survived the bursts, and **collapsed 20 s after the site's loss**. |
 | 5. Does the full size survive, with [fewer heartbeats](quiet-heartbeats.md) and 17% more cores per browser? | 401 machines | Yes, as above. Which of the two changes decided it is unknown. |
-| 6. With a real interface queue that overflows, is [the gateway blamed](bug-gateway-host-drops.md) instead of its links? Do [standbys in a near site](standby-in-another-site.md) and shared directory sessions hold with 25,000 browsers, beside the earlier code on the same machines? One machine has no such queue, and holds under 10,000. | 55 machines, an eighth of the target | Open |
+| 6. With a real interface queue that overflows, is [the gateway blamed](bug-gateway-host-drops.md) instead of its links? Do [standbys in a near site](standby-in-another-site.md) and shared directory sessions hold with 25,000 browsers, beside the earlier code on the same machines? One machine has no such queue, and holds under 10,000. | 54 machines, an eighth of the target | [Mostly](#an-eighth-before-and-after). Too few queues overflowed to decide the first part. |
+
+### An eighth, before and after
+
+24,900 browsers, 80 relays and 29 gateways in 10 sites, on 261 cores. The lost site had 22% of the browsers. The three runs used the same machines, in the order new, old, new. One machine lost 65% of its time to its host.
+
+| Measured | `4be16b96` | `9412e8b3`, two runs |
+|---|---|---|
+| Failover, until the next connection: median; p99, s | 1.41; 4.9 | 0.70; 2.0 and 0.68; 1.35 |
+| The audio gap of a flow through the lost site: median; worst, s | 1.88; 6.3 | 1.00; 4.7 and 0.98; 3.3 |
+| The same of another flow: p99, s | 4.1 | 0.83 and 1.3 |
+| The slowest change, s | 6.4 | 3.8 and 4.7 |
+| Datagrams per second to the directory: the peak before the loss; after it; at the return | 8,193; 35,707; 18,625 | 1,938; 3,089; 8,790 and 1,954; 2,905; 8,424 |
+| Cores of the directory in the 5 s after the loss | 2.1 | 0.9 and 0.8 |
+| Verdicts on gateways' links; false blames by that commit's lab | 1; 11, all on nodes | 0; 0 |
+
+The directory's own count of requests, which shared sessions batch, still rose 2.2-fold in the first second. The slowest failovers, of 7 s, were browsers whose joins had begun in the last 0.4 s before the loss.
 
 ### The collapse
 
@@ -115,6 +131,9 @@ Run 2, of commit `062c5ce9`, had 39,800 browsers, 120 relays and 40 gateways in 
 4. Joins then timed out, and each was repeated at the next gateway, with new handshakes.
 
 The checker also counted 37 reordered packets and 123,971 unreported gaps, and 76,221 gaps in run 4. Both had causes in the product, and the run at full size had none.
+
+One machine shows it too: with 1,235 browsers on three shared CPUs, the lab's proxy fell behind during the initial joins, and its traffic stayed at 100,000 to 170,000 datagrams per second for a minute, against 35,000 in a healthy run.
+A capture showed no single source: feedback, handshakes, and above all large records to relays, presumably rosters.
 
 ### Wrong guesses
 
