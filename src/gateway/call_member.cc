@@ -316,7 +316,11 @@ std::vector<TrackInfo> CallMember::list_expected_sources(const MemberInfo& membe
 
 void CallMember::request_idle_keyframes() {
   for (const MemberInfo& member : core_.get_roster().members) {
-    if (!connection_.needs_keyframe(member.member_id)) continue;
+    // A muted camera lacks a keyframe for as long as it is muted.
+    if (!remote_tracks_.has_unmuted_video(member.member_id) ||
+        !connection_.has_idle_requests_left(member.member_id)) {
+      continue;
+    }
     for (const TrackInfo& track : list_expected_sources(member)) {
       const webrtc::SourceId source{member.member_id, track.track_id};
       if (!connection_.admit_idle_keyframe_request(now_, source)) continue;

@@ -11,8 +11,8 @@ void RemoteTracks::handle_track_event(TrackEvent event, const TrackInfo& info) {
   }
   tracks_.clear();
   for (const auto& [id, track] : infos_) {
-    tracks_.push_back({id.member_id, id.track_id, track.config.layer, find_source(track),
-                       rtp::find_codec(track.config.codec)});
+    tracks_.push_back({id.member_id, id.track_id, track.config.layer, track.is_muted,
+                       find_source(track), rtp::find_codec(track.config.codec)});
   }
 }
 
@@ -31,8 +31,7 @@ webrtc::SourceId RemoteTracks::find_source(const TrackInfo& info) const {
 std::vector<TrackInfo> RemoteTracks::list_sources(uint32_t member_id) const {
   std::set<webrtc::SourceId> unmuted_sources;
   for (const Track& track : tracks_) {
-    if (track.member_id == member_id && !get_info(track).is_muted)
-      unmuted_sources.insert(track.source);
+    if (track.member_id == member_id && !track.is_muted) unmuted_sources.insert(track.source);
   }
   std::vector<TrackInfo> sources;
   for (const Track& track : tracks_) {
@@ -42,10 +41,17 @@ std::vector<TrackInfo> RemoteTracks::list_sources(uint32_t member_id) const {
   return sources;
 }
 
+bool RemoteTracks::has_unmuted_video(uint32_t member_id) const {
+  return std::ranges::any_of(tracks_, [&](const Track& track) {
+    return track.member_id == member_id && !track.is_muted &&
+           track.codec->kind == TrackKind::kVideo;
+  });
+}
+
 std::vector<uint8_t> RemoteTracks::list_unmuted_layers(webrtc::SourceId source) const {
   std::vector<uint8_t> track_ids;
   for (const Track& track : tracks_) {
-    if (track.source == source && !get_info(track).is_muted) track_ids.push_back(track.track_id);
+    if (track.source == source && !track.is_muted) track_ids.push_back(track.track_id);
   }
   return track_ids;
 }

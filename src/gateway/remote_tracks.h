@@ -14,6 +14,7 @@ class RemoteTracks {
     uint32_t member_id = 0;
     uint8_t track_id = 0;
     uint8_t layer = 0;
+    bool is_muted = false;
     webrtc::SourceId source;
     const rtp::Codec* codec = nullptr;
   };
@@ -28,6 +29,7 @@ class RemoteTracks {
   }
   // Returns one track for each source of the member. It is muted if all of its layers are.
   std::vector<TrackInfo> list_sources(uint32_t member_id) const;
+  bool has_unmuted_video(uint32_t member_id) const;
   // Returns their track ids.
   std::vector<uint8_t> list_unmuted_layers(webrtc::SourceId source) const;
   std::vector<SourceDescription> describe_sources(uint32_t member_id) const;

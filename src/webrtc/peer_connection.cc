@@ -482,10 +482,10 @@ void PeerConnection::add_to_working_set(WorkingSet& set) const {
   for (const auto& [source, stream] : confirmed_streams_) stream->add_to_working_set(set);
 }
 
-bool PeerConnection::needs_keyframe(uint32_t member_id) const {
+bool PeerConnection::has_idle_requests_left(uint32_t member_id) const {
   return std::ranges::any_of(confirmed_streams_, [&](const auto& entry) {
     const auto& [source, stream] = entry;
-    return source.member_id == member_id && stream->is_video() && stream->needs_keyframe();
+    return source.member_id == member_id && stream->has_idle_requests_left();
   });
 }
 

@@ -122,8 +122,8 @@ class PeerConnection {
     send_packet(now, source, rtp::SourcePacket(packet), codec);
   }
   void handle_gap(SourceId source, const Gap& gap);
-  // Whether a subscription to one of the member's videos waits for a keyframe.
-  bool needs_keyframe(uint32_t member_id) const;
+  // Whether SendStream::has_idle_requests_left holds for one of the member's sources.
+  bool has_idle_requests_left(uint32_t member_id) const;
   // See SendStream::admit_idle_keyframe_request. False without a subscription that is ready.
   bool admit_idle_keyframe_request(TimePoint now, SourceId source);
   Downlink& get_downlink() { return downlink_; }

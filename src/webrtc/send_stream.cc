@@ -147,10 +147,14 @@ bool SendStream::is_idle_picture_loss(TimePoint now) const {
   return delay >= 0s && delay < downlink_.get_round_trip_time() + kMaxDecodingDelay;
 }
 
+bool SendStream::has_idle_requests_left() const {
+  return idle_request_count_ < kMaxIdleRequestCount && needs_keyframe() && is_video();
+}
+
 bool SendStream::admit_idle_keyframe_request(TimePoint now) {
   if (!idle_start_time_) idle_start_time_ = now;
-  if (!is_video() || !needs_keyframe() || now - *idle_start_time_ < kIdleTimeout ||
-      idle_request_count_ == kMaxIdleRequestCount || !admit_keyframe_request(now)) {
+  if (!has_idle_requests_left() || now - *idle_start_time_ < kIdleTimeout ||
+      !admit_keyframe_request(now)) {
     return false;
   }
   ++idle_request_count_;

@@ -50,6 +50,8 @@ class SendStream {
   // The same for a video that lacks a keyframe while its source is silent, as a static screen is.
   // Call it several times per second while packets could be sent.
   bool admit_idle_keyframe_request(TimePoint now);
+  // Whether it is a video that lacks a keyframe, and has not used up those requests.
+  bool has_idle_requests_left() const;
   // Whether a PLI at `now` only reports that no frame has followed a decoded keyframe. Another
   // keyframe of the static source would cause the next such PLI.
   bool is_idle_picture_loss(TimePoint now) const;
