@@ -7,20 +7,23 @@ All figures are measured unless marked otherwise, with `listcast-bench trial`, i
 
 Shares of the gateway's CPU time, from `perf` on the busy machine, rounded. The gateway does not use a disk.
 
-| Work | Before (`65585013`): 102 browsers, constant frames | With the [working set](gateway-working-set.md): 114 browsers | One browser per call: 28 browsers |
-|---|---|---|---|
-| Kernel: sending, without the next row | 24% | 19% | 24% |
-| Kernel: the receivers' half of loopback | 21% | 22% | 15% |
-| Kernel: receiving | 5% | 5% | 8% |
-| Kernel: scheduling, interrupts | 4% | 2% | 7% |
-| AES-GCM | 2% | 3% | 5% |
-| Our code | 33% | 33% | 33% |
-| Copies and allocation | 4% | 6% | 6% |
-| WebSockets, telemetry and huge pages, on other threads | 7% | 7% | 5% |
-| µs per delivered packet | 6.6 to 7.2 | 5.8 | 10.8 |
-| **The limit:** sending, receiving and AES-GCM alone (computed) | 3.5 µs | 2.9 µs, or 310 browsers | 5.6 µs, or 160 browsers |
+| Work | Local calls, 96 browsers: `4be16b96` | `1acbbf02` | One browser per call, 28 browsers: `4be16b96` | `1acbbf02` |
+|---|---|---|---|---|
+| Kernel: sending, without the next row | 18% | 18% | 16% | 17% |
+| Kernel: the receivers' half of loopback | 27% | 29% | 21% | 19% |
+| Kernel: receiving | 5% | 5% | 7% | 8% |
+| Kernel: scheduling, interrupts | 3% | 4% | 6% | 7% |
+| AES-GCM | 4% | 4% | 4% | 4% |
+| Our code | 35% | 33% | 40% | 39% |
+| Copies and allocation | 3% | 4% | 3% | 3% |
+| WebSockets, telemetry and huge pages, on other threads | 5% | 4% | 4% | 3% |
+| µs per delivered packet, at different times | 6.4 | 6.1 | 12.6 | 11.0 |
+| **The limit:** sending, receiving and AES-GCM alone (computed) | 3.5 µs | 3.4 µs, or 265 browsers | 6.1 µs | 5.3 µs, or 170 browsers |
 
-Both are at twice the limit of this kernel path. The prototype needs 4.1 and 6.0 µs.
+By callers, our code in `4be16b96` was 7% for the delivery to each receiver, 3% for batches and their records, 3% for feedback, 2.5% for the prefetch, 5% for a session's timer, and 7% for inbound packets. With one browser per call,
+the link layer took 2% besides its cipher, its copy and its sends, so **a lighter link inside a site would gain at most that**, and was not built. At `65585013`, before the [working set](gateway-working-set.md), a local packet took 6.6 to 7.2 µs.
+
+Both are at about twice the limit of this kernel path. The prototype needs 4.1 and 6.0 µs.
 
 A scratch build timed each datagram from its arrival in the kernel to the end of its call's turn. Means in ms, of three runs with 132 browsers on the idle machine, and of one overload on the busy one:
 

@@ -53,3 +53,18 @@ is mostly waiting for memory too. It was not kept: the default build would need 
 
 A session's next tick followed from the time of its last one. After one stall of 100 ms, all sessions therefore ticked at the same instant, for good. Each now keeps its phase. This was found by reading, and not measured.
 A grid of 5 ms instead of 20 [gained nothing](gateway-capacity.md#capacity).
+
+## A smaller set
+
+A profile by instruction showed misses that no list could name: `std::bind_front` with a member function has three words, so `std::function` allocates it. Each inbound packet called three such closures, and each pass three more. And of a
+browser's 27 KB in the list, 6 were parts of `MediaSession` that no packet uses.
+
+| Change | Paired CPU time |
+|---|---|
+| Closures of two words, 6 KB less in the list, a timer's deadline beside it, a prefetch before feedback, runs sorted instead of packets, and [aligned rounds](gateway-rounds.md), which shorten the hold by 0.5 ms | 0.981 (0.949 to 1.033, six pairs). They were not measured apart. |
+| A member's sources are listed only while a keyframe request is possible | A silent browser with a camera: 0.94, 0.99 and 0.95 |
+| Not kept: a prefetch of the held datagrams, no lookup for consecutive packets of one SSRC, and larger inline lists | 0.994 (eight pairs) |
+| Not kept: huge pages for the whole heap from its start (`glibc.malloc.hugetlb=1`) | 0.997 |
+| Not kept: the program's code in huge pages | 1.014 |
+
+**Wrong guess.** The prefetch did not get cheaper with fewer lines. A pointer chase over 8,192 small pages took 49 to 96 ns per step, and 8 to 9 in huge ones, so I expected much from the last two rows. But 16 of the media thread's 19 MB were huge already.

@@ -43,6 +43,9 @@ Three alternated runs on a quiet AMD EPYC, with everything else that changed mea
 
 The test host's OpenSSL configuration prefers P-384, which makes the benchmark's own TLS client cost 21 ms per join. These runs had `OPENSSL_CONF=/dev/null`, which gives the X25519 that browsers send.
 
+A later trace of one join and its standby had about 90 wakeups of three threads, and no function above 1% except the kernel's switch and wakeup. An idle media thread now [does not sleep between rounds](gateway-rounds.md), and a
+DTLS flight is no longer followed by a poll job, which together gained about 5%. The handshake thread is 29% of what remains.
+
 ## What stands in the way
 
 | Option | Assessment |
