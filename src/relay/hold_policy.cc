@@ -15,7 +15,8 @@ constexpr double kUtilizationGain = 0.2;
 constexpr double kBusyUtilization = 0.75;
 constexpr double kStartHostUtilization = 0.5;
 constexpr double kHostUtilizationStep = 0.08;
-constexpr int kTickCount = 3;
+constexpr int kMaxHostTickCount = 3;
+constexpr int kTickCount = 4;
 constexpr int kBusyTickCount = 6;
 constexpr int kLatePercent = 1;
 constexpr int kMarginGainDivisor = 8;
@@ -38,7 +39,7 @@ void HoldPolicy::start_holding() {
 Duration HoldPolicy::get_host_tick() const {
   if (host_utilization_ < kStartHostUtilization) return 0ns;
   const auto idle_step_count = static_cast<int>((1 - host_utilization_) / kHostUtilizationStep);
-  return max_hold_time_ / std::clamp(idle_step_count, 1, kTickCount);
+  return max_hold_time_ / std::clamp(idle_step_count, 1, kMaxHostTickCount);
 }
 
 Duration HoldPolicy::get_tick() const {

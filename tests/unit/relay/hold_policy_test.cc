@@ -20,7 +20,7 @@ TEST(HoldPolicyTest, HoldsOnlyUnderLoadAndDoesNotUndoItsOwnSaving) {
   EXPECT_EQ(policy.get_tick(), 0ns);
   EXPECT_EQ(policy.get_downlink_deadline(TimePoint{1s}, 0ns), TimePoint{1s});
   for (const auto& [utilization, tick] :
-       {std::pair{0.3, 3000us}, {0.14, 3000us}, {0.9, 1500us}, {0.05, 0us}}) {
+       {std::pair{0.3, 2250us}, {0.14, 2250us}, {0.9, 1500us}, {0.05, 0us}}) {
     settle_utilization(policy, utilization);
     EXPECT_EQ(policy.get_tick(), tick) << utilization;
   }
@@ -36,7 +36,7 @@ TEST(HoldPolicyTest, LightThreadTicksOnlyOnABusyHostAndHoldsNoLonger) {
     EXPECT_EQ(policy.get_downlink_deadline(TimePoint{1s}, 0ns), TimePoint{1s});
   }
   for (int report = 0; report < 30; ++report) policy.set_utilization(0.5, 1);
-  EXPECT_EQ(policy.get_tick(), 3ms);
+  EXPECT_EQ(policy.get_tick(), 2250us);
 }
 
 TEST(HoldPolicyTest, RelaysShareOneBudget) {
