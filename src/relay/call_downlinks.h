@@ -61,10 +61,11 @@ class CallDownlinks {
  public:
   // The result is valid until a downlink is added or removed.
   Downlink* find_downlink(MemberId member) {
-    for (Downlink& downlink : downlinks_) {
-      if (downlink.member == member) return &downlink;
-    }
-    return nullptr;
+    // A loop that ended at the match would be mispredicted for most receivers.
+    size_t position = 0;
+    for (size_t count = 0; const Downlink& downlink : downlinks_)
+      position = std::max(position, ++count & -static_cast<size_t>(downlink.member == member));
+    return position != 0 ? &downlinks_[position - 1] : nullptr;
   }
   // `member` has no downlink yet.
   Downlink& add_downlink(MemberId member, link::Session& session) {
