@@ -54,8 +54,8 @@ class BatchSender {
   std::unique_ptr<ZeroCopyRing> ring_;
   std::array<Batch, kMaxBatchCount> batches_;
   std::array<mmsghdr, kMaxBatchCount> messages_;
-  // Without a ring, or without a free segment.
-  alignas(64) std::array<uint8_t, ZeroCopyRing::kSegmentSize> copied_buffer_;
+  // Without a ring, or without a free segment. It holds most rounds, which then need one call.
+  alignas(64) std::array<uint8_t, 3 * ZeroCopyRing::kSegmentSize> copied_buffer_;
 };
 
 }  // namespace listcast::node
