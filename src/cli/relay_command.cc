@@ -1,5 +1,4 @@
 #include <fmt/format.h>
-#include <malloc.h>
 
 #include <CLI/App.hpp>
 #include <nlohmann/json.hpp>
@@ -31,8 +30,6 @@ class RelayCommand final : public Command {
   bool is_node() const override { return true; }
 
   ExitCode run_command() override {
-    // With an arena of its own, each thread would retain the memory of its longest backlog.
-    ::mallopt(M_ARENA_MAX, 2);
     options_.run_node(node::run_relay);
     return ExitCode::kSuccess;
   }
