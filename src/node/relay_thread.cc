@@ -260,7 +260,8 @@ std::optional<relay::Load> RelayThread::report_load(TimePoint now,
 
 // Ticks lie on a fixed grid, so that late wakeups do not add up during a hold.
 void RelayThread::wait_for_tick(TimePoint round_start, Duration tick) {
-  const TimePoint deadline = round_start - round_start.time_since_epoch() % tick + tick;
+  const TimePoint deadline =
+      round_start - (round_start.time_since_epoch() + tick_phase_) % tick + tick;
   // A small receive buffer does not hold the keyframes of one tick.
   const bool wakes_on_input = get_receive_buffer_size() < RelaySocket::kReceiveBufferSize / 8;
   while (io::read_clock() < deadline && poll_sockets(deadline, wakes_on_input)) {

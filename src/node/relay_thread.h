@@ -121,6 +121,8 @@ class RelayThread {
   Duration sleep_duration_{};   // Since report_time_
   SlotWork slot_work_{};        // Since report_time_
   bool was_saturated_ = false;  // In the previous report
+  // Keeps the threads of a host from sending at the same time.
+  const Duration tick_phase_ = random_.draw_duration(0s, 1s);
   TokenBucket idle_wakeup_limit_;
   std::thread thread_;
 };
