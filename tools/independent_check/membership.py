@@ -37,7 +37,8 @@ def infer_leave_versions(history: History, rosters: dict[int, list[Json]]) -> No
             outcome["version"] = min(
                 (roster["version"] for roster in rosters[incarnation.call]
                  if roster["type"] == "final_call" or roster["version"] > join["version"]
-                 and join["member"] not in get_members(roster)), default=0) or math.inf
+                 and (roster["call_id"] != join["call_id"]
+                      or join["member"] not in get_members(roster))), default=0) or math.inf
 
 
 def get_members(roster: Json) -> dict[int, tuple[int, frozenset[int]]]:
