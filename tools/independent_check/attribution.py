@@ -22,6 +22,8 @@ PART_COUNT = 3
 MIN_MEDIA_PPS = 25
 BLAME_MEMORY_S = 20
 FLIGHT_S = 1
+# Six times the video of a full call.
+UNFILLED_LINK_MBPS = 100
 
 
 def get_hop(hop: Json) -> Hop:
@@ -115,6 +117,16 @@ def is_member(history: History, participant: int, start: float, end: float) -> b
                and end <= each.get_last_time() for each in history.incarnations.values())
 
 
+def has_nat_drops(history: History, timeline: Timeline, participant: int) -> bool:
+    """A downlink's counts include what its NAT refuses: datagrams to the ports of earlier
+    incarnations, and unsolicited ones, which are all the drops of a link that no call fills."""
+    link = history.get_home_link(participant)
+    return sum(each.participant == participant for each in history.incarnations.values()) > 1 or (
+        link.get("nat_filtering") == "address_and_port_dependent"
+        and link["down_mbps"] >= UNFILLED_LINK_MBPS and "participants_per_link" not in link
+        and not timeline.get_faults("link_rate"))
+
+
 def check_lossy_hops(history: History, timeline: Timeline) -> Check:
     """Starts from the emulator's drop counts."""
     check = Check("P6 lossy hop is named in 15 s")
@@ -127,9 +139,8 @@ def check_lossy_hops(history: History, timeline: Timeline) -> Check:
         # The drops of a home link without random loss are those of its queue or policer.
         is_congested = (hop[0] in HOME_LINK_KINDS and hop not in faulted
                         and history.get_home_link(hop[1])["loss_percent"] <= 100 * LOSS_THRESHOLD)
-        if is_congested and hop[0] == "downlink" and sum(
-                each.participant == hop[1] for each in history.incarnations.values()) > 1:
-            continue  # Its counts include datagrams to the ports of earlier incarnations.
+        if is_congested and hop[0] == "downlink" and has_nat_drops(history, timeline, hop[1]):
+            continue
         starts, packets, drops = (np.array([sample[key] for sample in samples])
                                   for key in ("from_ns", "packet_count", "dropped_count"))
         starts = starts / 1e9
