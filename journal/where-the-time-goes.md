@@ -95,6 +95,7 @@ under 10,000. Each browser also has two WebSockets, and a process here may have 
 | 4. Does a fifth survive with [fewer pushes](bug-abandoned-watchers.md) and damped moves? | 85 machines, 336 cores | It survived the bursts, and **collapsed 20 s after the site's loss**. |
 | 5. Does the full size survive, with [fewer heartbeats](quiet-heartbeats.md) and 17% more cores per browser? | 401 machines | Yes, as above. Which of the two changes decided it is unknown. |
 | 6. With a real interface queue that overflows, is [the gateway blamed](bug-gateway-host-drops.md) instead of its links? Do [standbys in a near site](standby-in-another-site.md) and shared directory sessions hold with 25,000 browsers, beside the earlier code on the same machines? One machine has no such queue, and holds under 10,000. | 54 machines, an eighth of the target | [Mostly](#an-eighth-before-and-after). Too few queues overflowed to decide the first part. |
+| 7. Does the release keep P1, P3, P4 and P7 at the target's size, and does its monitor answer there? An eighth has a sixth of the relays, and too few overflowing machines. | 401 machines. The eighth's were up to 70% busy at the loss, so only the directory and the monitor get fewer cores. | Open |
 
 ### An eighth, before and after
 
@@ -110,7 +111,8 @@ under 10,000. Each browser also has two WebSockets, and a process here may have 
 | Cores of the directory in the 5 s after the loss | 2.1 | 0.9 and 0.8 |
 | Verdicts on gateways' links; false blames by that commit's lab | 1; 11, all on nodes | 0; 0 |
 
-The directory's own count of requests, which shared sessions batch, still rose 2.2-fold in the first second. The slowest failovers, of 7 s, were browsers whose joins had begun in the last 0.4 s before the loss.
+The directory's own count of requests, which shared sessions batch, still rose 2.2-fold in the first second. The slowest failovers, of 7 s, were browsers whose joins had begun in the last 0.4 s before the loss:
+their next attempt raced four gateways, all of the dead site, for 6.2 s. One of them also had the slowest change of the first run. The second run's slowest change and a gap of 7.2 s at 85 s were on a machine with 50% steal. The gap of 4.7 s was not traced.
 
 ### The collapse
 
