@@ -21,6 +21,8 @@ namespace listcast::node {
 namespace {
 
 constexpr size_t kMaxRouteLookupCount = 32;
+// In every network namespace of Linux.
+constexpr int kLoopbackInterfaceIndex = 1;
 // At five samples per second, one rotation over 4,800 peers.
 constexpr Duration kRouteTimeout = 30s;
 
@@ -162,6 +164,7 @@ InterfaceMonitor::InterfaceMonitor(const SocketAddress& listen_address)
 }
 
 std::optional<int> InterfaceMonitor::find_route_interface(const SocketAddress& peer) const {
+  if (peer.is_loopback()) return kLoopbackInterfaceIndex;
   const std::unique_ptr<nl_msg, void (*)(nl_msg*)> request(nlmsg_alloc_simple(RTM_GETROUTE, 0),
                                                            nlmsg_free);
   rtmsg header{.rtm_family = static_cast<uint8_t>(peer.is_ipv4() ? AF_INET : AF_INET6)};

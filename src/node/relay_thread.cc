@@ -21,6 +21,8 @@ constexpr Duration kDropCountInterval = 20ms;
 // to 20 ms is well within the margin of a client's probe.
 constexpr double kIdleWakeupsPerSecond = 50;
 constexpr double kIdleWakeupBurstSize = 200;
+// On a saturated host, a wakeup takes this many tokens. The delay is then up to 30 ms.
+constexpr double kMaxIdleWakeupCost = 1.5;
 constexpr double kMaxSaturatedSleepRatio = 0.03;
 // A burst that a thread works off within the hold time makes it fall less far behind.
 constexpr Duration kMinLagGrowth = 8ms;
@@ -275,7 +277,8 @@ void RelayThread::wait_for_events(const Schedule& schedule) {
   if (!schedule.has_live_tracks) {
     const TimePoint now = io::read_clock();
     const TimePoint poll_time = std::max(now, idle_wakeup_limit_.get_available_time(1));
-    idle_wakeup_limit_.consume(poll_time, 1);
+    idle_wakeup_limit_.consume(poll_time,
+                               std::max(1.0, kMaxIdleWakeupCost * interfaces_.cpu_utilization));
     std::this_thread::sleep_for(poll_time - now);
     sleep_duration_ += io::read_clock() - now;
   }
