@@ -48,6 +48,9 @@ GeneratorThread::GeneratorThread(MachineContext& machine, const GeneratorOptions
                {options.history_directory, get_file_name(machine, thread_index)},
                SeededRandom(get_thread_seed(machine, thread_index)),
                std::vector<Counter>(machine.layout.nodes.size())} {
+  // The nodes need the CPU time that shorter ticks would cost.
+  if (has_many_nodes(machine.layout) && machine.platform.has_real_time())
+    set_min_tick_interval(kBackgroundTimeSlice);
   for (size_t i = 0; i < kSharedSocketCount && !machine.layout.machines.is_distributed(); ++i) {
     context_.shared_sockets.push_back(get_sockets().open_socket(SocketAddress::from_ipv4(0, 0), 0));
   }

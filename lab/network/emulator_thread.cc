@@ -5,10 +5,6 @@
 namespace listcast::lab {
 namespace {
 
-// The least time between two wakeups. It bounds the cost of sleeping, and adds half of itself to
-// the mean delay of a datagram.
-constexpr Duration kMinTickInterval = 150us;
-
 Duration read_cpu_time(clockid_t clock) {
   timespec time{};
   clock_gettime(clock, &time);
@@ -22,6 +18,11 @@ void set_thread_affinity(pthread_t thread, const std::vector<int>& cpus) {
   CPU_ZERO(&mask);
   for (const int cpu : cpus) CPU_SET(cpu, &mask);
   pthread_setaffinity_np(thread, sizeof(mask), &mask);
+}
+
+bool set_real_time_priority(pthread_t thread) {
+  const sched_param parameters{.sched_priority = sched_get_priority_min(SCHED_FIFO)};
+  return pthread_setschedparam(thread, SCHED_FIFO | SCHED_RESET_ON_FORK, &parameters) == 0;
 }
 
 EmulatorThread::EmulatorThread(Platform& platform, Duration poll_interval, bool uses_gro,
@@ -44,8 +45,9 @@ void EmulatorThread::start_thread(const std::string& name) {
   });
 }
 
-void EmulatorThread::pin_thread(int cpu) {
+void EmulatorThread::pin_thread(int cpu, bool has_real_time_priority) {
   set_thread_affinity(thread_.native_handle(), {cpu});
+  if (has_real_time_priority) set_real_time_priority(thread_.native_handle());
 }
 
 void EmulatorThread::stop_thread() {
@@ -100,7 +102,7 @@ EmulatorStatistics EmulatorThread::read_statistics() const {
 TimePoint EmulatorThread::run_tick() {
   const TimePoint tick_time = read_clock();
   // The next tick would be too late.
-  if (tick_time + kMinTickInterval > poll_time_) {
+  if (tick_time + min_tick_interval_ > poll_time_) {
     run_tasks();
     const bool is_drained = sockets_->poll_sockets([this](const ReceivedDatagram& datagram) {
       ++statistics_.packet_count;
@@ -115,7 +117,7 @@ TimePoint EmulatorThread::run_tick() {
   if (poll_time_ == tick_time) return tick_time;
   const TimePoint deadline =
       std::min({timer_deadline, delay_line_.get_next_due_time(), poll_time_});
-  return std::max(deadline, tick_time + kMinTickInterval);
+  return std::max(deadline, tick_time + min_tick_interval_);
 }
 
 void EmulatorThread::run_tasks() {

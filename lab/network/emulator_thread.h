@@ -18,6 +18,8 @@ namespace listcast::lab {
 inline constexpr Duration kUnusedPollInterval = 100ms;
 
 void set_thread_affinity(pthread_t thread, const std::vector<int>& cpus);
+// Returns false without the permission. Threads that `thread` starts do not inherit the priority.
+bool set_real_time_priority(pthread_t thread);
 
 // The event loop that the load generator and the node proxy share: it polls sockets, holds
 // datagrams in a delay line, sends them when due, and measures its own lateness.
@@ -30,7 +32,7 @@ class EmulatorThread {
   virtual ~EmulatorThread() = default;
 
   void start_thread(const std::string& name);
-  void pin_thread(int cpu);
+  void pin_thread(int cpu, bool has_real_time_priority);
   // The owner calls this before destruction.
   void stop_thread();
   // Rethrows the exception that ended the thread, if any.
@@ -57,6 +59,8 @@ class EmulatorThread {
   void record_lateness(Duration lateness) { statistics_.record_lateness(lateness); }
 
  protected:
+  // Called before start_thread.
+  void set_min_tick_interval(Duration interval) { min_tick_interval_ = interval; }
   TimePoint read_clock() const { return platform_.read_clock(); }
 
  private:
@@ -74,6 +78,9 @@ class EmulatorThread {
 
   Platform& platform_;
   Duration poll_interval_;
+  // The least time between two wakeups. It bounds the cost of sleeping, and adds half of itself to
+  // the mean delay of a datagram.
+  Duration min_tick_interval_ = 150us;
   // An earlier deadline means "at once".
   const TimePoint start_time_ = read_clock();
   TimePoint poll_time_;

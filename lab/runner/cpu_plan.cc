@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <future>
 #include <set>
 
 #include "io/cpu_affinity.h"
@@ -69,6 +70,11 @@ double estimate_peak_join_rate(const Scenario& scenario, size_t participant_coun
     }
   }
   return join_rate;
+}
+
+bool can_use_real_time_priority() {
+  return std::async(std::launch::async, [] { return set_real_time_priority(pthread_self()); })
+      .get();
 }
 
 // Removes the CPUs that relay_cores asks for from `cpus`.
@@ -159,9 +165,13 @@ CpuPlan create_cpu_plan(const Scenario& scenario, const RunOptions& options,
   if (options.pins_threads && !layout.gateway_thread_count)
     dedicate_gateway_cpus(layout, cpus, plan.node_cpus);
   const size_t cpu_count = cpus.size();
+  // A proxy is mostly idle. A saturated generator thread would starve the nodes on its CPU.
+  const bool can_share_proxy_cpus =
+      options.pins_threads && has_many_nodes(layout) && can_use_real_time_priority();
+  const size_t generator_sixteenths = !has_many_nodes(layout) ? 9 : can_share_proxy_cpus ? 8 : 7;
   // A dedicated participant machine runs no nodes.
   const size_t generator_limit =
-      machines.is_distributed() ? cpu_count - 1 : cpu_count * (has_many_nodes(layout) ? 7 : 9) / 16;
+      machines.is_distributed() ? cpu_count - 1 : cpu_count * generator_sixteenths / 16;
   plan.client_count = participant_share * workload.get_participants().size();
   plan.generator_thread_count = options.generator_thread_count.value_or(round_thread_count(
       participant_share *
@@ -194,10 +204,19 @@ CpuPlan create_cpu_plan(const Scenario& scenario, const RunOptions& options,
       std::max<size_t>(has_many_nodes(layout) ? 0 : local_node_count / 2, kMinNodeCpuCount);
   if (options.pins_threads && thread_count >= kMinPinnedThreadCount &&
       thread_count + min_node_cpu_count <= cpu_count) {
-    plan.node_cpus.shared.assign(cpus.begin(), cpus.end() - thread_count);
-    plan.emulator_cpus.assign(cpus.end() - thread_count, cpus.end());
+    plan.proxies_preempt_nodes = can_share_proxy_cpus;
+    plan.node_cpus.shared.assign(
+        cpus.begin(),
+        cpus.end() - (can_share_proxy_cpus ? plan.generator_thread_count : thread_count));
+    plan.emulator_cpus.assign(cpus.rbegin(), cpus.rbegin() + thread_count);
   }
   return plan;
+}
+
+std::vector<int> CpuPlan::list_helper_cpus() const {
+  std::vector<int> cpus = node_cpus.shared;
+  std::erase_if(cpus, [&](int cpu) { return std::ranges::count(emulator_cpus, cpu) > 0; });
+  return cpus;
 }
 
 ScopedAffinity::ScopedAffinity(const std::vector<int>& cpus)

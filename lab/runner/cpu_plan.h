@@ -10,6 +10,9 @@
 namespace listcast::lab {
 
 struct CpuPlan {
+  // For the lab's threads other than the emulators. Empty for all.
+  std::vector<int> list_helper_cpus() const;
+
   size_t generator_thread_count = 1;
   size_t proxy_thread_count = 1;
   // At most about this many participants run on this machine.
@@ -18,7 +21,10 @@ struct CpuPlan {
   double initial_joins_per_second = 0;
   // Under heavy load, one CPU per emulator thread and the remaining ones for the nodes, so that
   // neither preempts the other. Otherwise both are empty, and concurrent runs share all CPUs.
+  // The generator's come first.
   std::vector<int> emulator_cpus;
+  // The pinned proxy threads have a real-time priority, and the nodes also use their idle time.
+  bool proxies_preempt_nodes = false;
   NodeCpus node_cpus;
 };
 

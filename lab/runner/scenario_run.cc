@@ -90,7 +90,7 @@ class ScenarioRun {
       std::make_shared<topology::Topology>(cluster_.config);
   const CpuPlan cpu_plan_;
   // Keeps the timeline, the samplers and the history writers off the emulators' CPUs.
-  const ScopedAffinity affinity_{cpu_plan_.node_cpus.shared};
+  const ScopedAffinity affinity_{cpu_plan_.list_helper_cpus()};
 
   EventRecorder events_{history_directory_, get_machine_name()};
   // Every machine records what all machines know. A merged history takes one of these files.
@@ -145,7 +145,8 @@ ScenarioRun::ScenarioRun(const Scenario& scenario, const RunOptions& options, Ba
                                                   : static_cast<TrafficView&>(sampler_)) {
   const std::vector<EmulatorThread*> threads = list_emulator_threads();
   for (size_t i = 0; i < cpu_plan_.emulator_cpus.size(); ++i) {
-    threads[i]->pin_thread(cpu_plan_.emulator_cpus[i]);
+    threads[i]->pin_thread(cpu_plan_.emulator_cpus[i], cpu_plan_.proxies_preempt_nodes &&
+                                                           i >= cpu_plan_.generator_thread_count);
   }
   if (!scenario.phases.empty() || options.machines.is_distributed())
     usage_sampler_.emplace(platform_, layout_, *nodes_, proxy_, events_);
