@@ -11,7 +11,7 @@ import pytest
 from harness.local_cluster import Cluster, wait_until
 from livekit_clients import BrowserClient, LiveKitMeeting, ScriptError
 from meeting_page import start_firefox
-from test_browser_formats import HAS_ONLY_LEFT_CHANNEL_SCRIPT
+from test_browser_formats import HAS_ONLY_LEFT_CHANNEL_SCRIPT, PUBLISH_STEREO_SCRIPT
 
 LARGE_TEXT = "x" * 15_000
 
@@ -299,15 +299,9 @@ def test_encrypted_screen_and_camera_follow_their_elements(call):
     call.ann.wait_for_script(show_track, "screen_share", 90)
 
 
-# A tone on the left channel only.
-PUBLISH_STEREO_SCRIPT = """
-    const context = new AudioContext();
-    const [oscillator, merger] = [context.createOscillator(), context.createChannelMerger(2)];
-    const destination = context.createMediaStreamDestination();
-    oscillator.connect(merger, 0, 0).connect(destination);
-    oscillator.start();
-    const [track] = destination.stream.getTracks();
-    await room.localParticipant.publishTrack(track, { name: "music", forceStereo: true });"""
+FORCE_STEREO_SCRIPT = PUBLISH_STEREO_SCRIPT.replace(
+    'source: "music"', 'name: "music", forceStereo: true'
+)
 # Makes the script for our own client find LiveKit's track.
 ALIAS_TRACK_SCRIPT = """
     const sender = room.remoteParticipants.get(values[0]);
@@ -321,7 +315,7 @@ def test_stereo_reaches_both_forms_of_the_protocol_and_our_page(call):
     clients = [call.start_browser_client(singlePeerConnection=value) for value in (True, False)]
     for identity, client in zip(("one", "two"), clients):
         client.connect_room(call.get_url(), call.create_livekit_token(identity))
-        client.run_script(PUBLISH_STEREO_SCRIPT)
+        client.run_script(FORCE_STEREO_SCRIPT)
     for sender, client in zip(("two", "one"), clients):
         client.wait_for_script(ALIAS_TRACK_SCRIPT, sender)
         client.wait_for_script(HAS_ONLY_LEFT_CHANNEL_SCRIPT, sender)

@@ -71,7 +71,7 @@ TEST_P(DataTest, ReliableMessagesSurviveLossAndARelayFailureWithoutDirectory) {
     participant.uplink.loss_ratio = participant.downlink.loss_ratio = 0.15;
   send_series(participants_[0], 0, 50);
   kill_relay(get_relay(participants_[0].core.get_relays().primary));
-  kill_relay(get_relay(participants_[0].core.get_relays().primary));
+  kill_relay(get_relay(participants_[1].core.get_relays().primary));
   send_series(participants_[0], 50, 150);
   run_for(10s);
   expect_series(participants_[1], 150);
