@@ -73,3 +73,4 @@ A real run with 9 of the 44 calls lost nothing.
 | Seed 3998: audio twice | Both hosts got the stream, but could not reach each other. After 400 ms without an echo, the new host started with packets that the old one delivered too. | A predecessor that has seen the sender's resumption point delivers later packets only if the new host passes them on. |
 | Real processes: the second half of the drains sent calls to another site, which has a third of the gateways | A page avoided a drained gateway for 60 s, although it had restarted. | A drain clears the site's failures that are over 5 s old. |
 | Real processes: a barrier had no echo while relays drained | The request or the echo was lost. Its path was not traced. | The request is repeated every 100 ms. |
+| The tester: the predecessor pauses during the handover, and a distant sender's video stops for 1.6 s | The held keyframe was discarded after 400 ms, and the next request waited for the backoff of earlier ones. | The new host requests a keyframe itself, up to 200 ms before that. The gap is under 1 s. |

@@ -37,3 +37,8 @@ Simulated: five sites, 186 browsers with audio, of which 8 calls have video. Wor
 | `stability/site-loss-webrtc.json`, which also has a distant site in the region | 1,420 | 541 |
 
 The price is about 20 ms more for a single gateway's failure, and the round trip to the other site until the return, 20 to 60 s later.
+
+## Joins during the loss
+
+On 54 machines, with 5,500 of 24,900 browsers lost, the audio gap fell from 1.41 to 1.0 s at the median (measured). But joins that had begun just before the loss took 7.2 s. After the redirect, all four
+sockets of their race went to the dead site, and waited for their timeout. The third now goes to another site.

@@ -123,6 +123,13 @@ std::vector<std::string> GatewayList::list_home_urls(TimePoint now, const std::s
   return {url};
 }
 
+void GatewayList::promote_other_site(std::vector<std::string>& urls) const {
+  const auto other = std::ranges::find_if(
+      urls, [&](const std::string& url) { return get_site(url) != get_site(urls.front()); });
+  if (other != urls.end() && other - urls.begin() > 2)
+    std::rotate(urls.begin() + 2, other, other + 1);
+}
+
 std::vector<std::string> GatewayList::list_urls_across_sites(TimePoint now) const {
   return interleave_sites(rank_entries(now));
 }

@@ -44,6 +44,9 @@ class GatewayList {
                                       const std::string& standby_url) const;
   // Returns `url`, and the best other gateway of its site, if there is one.
   std::vector<std::string> list_home_urls(TimePoint now, const std::string& url) const;
+  // Moves the best gateway of another site up to the third position, so that a race between the
+  // first few outlasts the loss of a site.
+  void promote_other_site(std::vector<std::string>& urls) const;
   std::vector<std::string> list_urls_across_sites(TimePoint now) const;
   GatewayEntry get_entry(const std::string& url) const;
   std::string get_site(const std::string& url) const;

@@ -439,6 +439,7 @@ void Session::open_connections() {
   if (urls.empty()) return;
   if (!is_urgent()) urls = {gateways_.select_standby_url(tick_time_, urls)};
   if (active_) return open_standby(std::move(urls));
+  gateways_.promote_other_site(urls);
   const json request = create_join_request();
   Connection connection =
       create_connection({urls, record_.empty() ? kJoinStagger : kUrgentStagger}, request);

@@ -107,7 +107,8 @@ foreach(seed 72 124 294)
     COMMAND listcast-sim --gateways --profile drains --seed ${seed})
 endforeach()
 # Both hosts of a handover get the same packets: without an echo, and at the start of a keyframe.
-foreach(seed 3998 4101)
+# The run ends while two gateways have a direct session.
+foreach(seed 3998 4101 11114)
   add_test(NAME sim.gateways.faulty_drains_seed_${seed}
     COMMAND listcast-sim --gateways --profile faulty_drains --seed ${seed})
 endforeach()

@@ -44,6 +44,9 @@ class Process {
   virtual void receive_datagram(Datagram datagram);
 
  protected:
+  // The process sends nothing from now on.
+  void mark_dead() { state_ = State::kDead; }
+
   class Socket final : public DatagramSink {
    public:
     Socket(Process& process, uint16_t port) : process_(process), port_(port) {}

@@ -145,6 +145,15 @@ export class GatewayList {
     return this.getSite(firstUrl) === this.getSite(secondUrl);
   }
 
+  /**
+   * Moves the best gateway of another site up to the third position, so that a race between the
+   * first few outlasts the loss of a site.
+   */
+  promoteOtherSite(urls: string[]): void {
+    const index = urls.findIndex((url) => !this.isSameSite(url, urls[0] ?? url));
+    if (index > 2) urls.splice(2, 0, ...urls.splice(index, 1));
+  }
+
   listUrlsAcrossSites(): string[] {
     return interleaveSites(this.listUrls().map((url) => this.getEntry(url)));
   }

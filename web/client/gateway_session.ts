@@ -419,6 +419,7 @@ export class GatewaySession {
     const [url] = urls;
     if (url === undefined) return;
     if (!active) {
+      this.gateways.promoteOtherSite(urls);
       const request = this.createJoinRequest();
       const staggerMs = record ? URGENT_STAGGER_MS : JOIN_STAGGER_MS;
       const connection = this.createConnection({ urls, staggerMs }, request);

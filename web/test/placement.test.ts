@@ -267,3 +267,17 @@ test("the drains of a site's gateways, one after another, keep the room in the s
   }
   deepEqual([service.room.gateway, service.listMessages("hand_over").length], ["a0", 2]);
 });
+
+test("a join whose site fails after the redirect completes in another site within 2 s", async () => {
+  const service = Object.assign(new FakeService(6, 1), { hasAffinity: true });
+  for (const gateway of service.listSite("a")) gateway.link = "silent";
+  const first = Object.assign(service.getGateway("a5"), { link: "up" });
+  const handleMessage = first.handleMessage.bind(first);
+  first.handleMessage = (socket, message) => {
+    handleMessage(socket, message);
+    setTimeout(() => (first.link = "silent"), 100);
+  };
+  await service.connectRoom([first, service.getGateway("b0")]);
+  await service.clock.runFor(1000);
+  deepEqual([service.room.state, service.room.gateway], ["connected", "b0"]);
+});

@@ -72,15 +72,17 @@ bool ControlChannel::handle_message(TimePoint now, const proto::ControlMessage& 
   if (message.needs_reply()) reply_time_ = now;
   has_unanswered_offer_ |= message.offers_roster();
   peer_accepts_offers_ |= message.accepts_offers() || message.offers_roster();
-  // A peer that has resumed elsewhere lacks what it has acknowledged.
-  if (const uint32_t epoch = message.state_version() >> kEpochShift; epoch > get_peer_epoch()) {
+  const bool has_state = message.has_state() || (message.has_state_without_labels() &&
+                                                 message.label_version() <= peer_state_version_);
+  // A peer that has resumed elsewhere lacks what it has acknowledged. Its replies name the epoch
+  // too, so only the first message without a state may cause a new version.
+  if (const uint32_t epoch = message.state_version() >> kEpochShift;
+      epoch > (has_state ? get_peer_epoch() : announced_epoch_)) {
     announced_epoch_ = std::max(announced_epoch_, epoch);
     peer_roster_version_ = message.roster_version();
     peer_accepts_offers_ = false;
     resend_state(now);
   }
-  const bool has_state = message.has_state() || (message.has_state_without_labels() &&
-                                                 message.label_version() <= peer_state_version_);
   if (!has_state || message.state_version() <= peer_state_version_) return false;
   peer_state_version_ = message.state_version();
   return true;

@@ -1,5 +1,7 @@
 #include "client/receive/handover.h"
 
+#include <utility>
+
 #include "client/common/handover_duration.h"
 
 namespace listcast::client {
@@ -44,6 +46,16 @@ bool Handover::try_defer(TimePoint now, MemberId sender, const wire::MediaHeader
   return true;
 }
 
+bool Handover::take_keyframe_need(TimePoint now, MemberId sender, TrackId track,
+                                  Duration round_trip_time) {
+  Barrier& barrier = barriers_.at({sender, track});
+  // Most echoes need far less than half of the timeout, however distant the sender is.
+  const Duration lead_time = std::min(round_trip_time, kTiming.max_round_trip / 2);
+  return barrier.media_class == wire::MediaClass::kVideo &&
+         (barrier.release_time == kNever || now + lead_time >= barrier.release_time) &&
+         std::exchange(barrier.may_need_keyframe, false);
+}
+
 bool Handover::admit_record(MemberId sender, const wire::MediaHeader& header) {
   Tail& tail = tails_[{sender, header.track}];
   if (header.sequence >= tail.end_sequence) return false;
@@ -76,6 +88,7 @@ std::optional<wire::MediaRecord> Handover::handle_record(TimePoint now,
              type == MessageType::kEcho && barrier != barriers_.end() &&
              barrier->second.release_time != kNever) {
     barrier->second.first_sequence = cut.sequence;
+    barrier->second.may_need_keyframe = false;
     next_deadline_ = barrier->second.release_time = now;
   }
   return std::nullopt;

@@ -33,6 +33,10 @@ class Handover {
   // after the track's barrier, unless the predecessor has delivered the packet.
   bool try_defer(TimePoint now, MemberId sender, const wire::MediaHeader& header, Action action);
 
+  // Returns true, once per track, if the keyframe at the track's barrier will be discarded unless
+  // an echo arrives within `round_trip_time`.
+  bool take_keyframe_need(TimePoint now, MemberId sender, TrackId track, Duration round_trip_time);
+
   bool is_predecessor() const { return member_.has_alias; }
   // Requires is_predecessor. Returns false for a packet that the new host delivers: a second copy
   // can arrive through a relay to which that is not attached yet.
@@ -57,6 +61,8 @@ class Handover {
     // Of the track's first packet.
     wire::MediaClass media_class{};
     uint64_t start_sequence = 0;
+    // Until an echo has arrived, or another keyframe has been requested.
+    bool may_need_keyframe = true;
     std::vector<Action> actions;
     uint64_t first_sequence = 0;
   };

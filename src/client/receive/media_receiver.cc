@@ -309,11 +309,17 @@ bool MediaReceiver::try_divert_record(TimePoint now, const Peer& sender,
     handover_.pass_record(now, id, record);
     return true;
   }
-  return handover_.try_defer(now, id, header,
-                             [this, id, header, payload = Payload(record.payload)](TimePoint time) {
-                               if (Peer* peer = peers_.find_peer(id))
-                                 handle_record(time, *peer, {header, payload.get_bytes()}, payload);
-                             });
+  const bool is_deferred = handover_.try_defer(
+      now, id, header, [this, id, header, payload = Payload(record.payload)](TimePoint time) {
+        if (Peer* peer = peers_.find_peer(id))
+          handle_record(time, *peer, {header, payload.get_bytes()}, payload);
+      });
+  if (handover_.take_keyframe_need(now, id, header.track, sender.channel.get_round_trip_time())) {
+    const RepairMessage request{
+        RepairMessage::Kind::kKeyframeRequest, to_integer(header.track), {header.sequence + 1}};
+    router_.send_packet(now, make_repair_packet(sender, request));
+  }
+  return is_deferred;
 }
 
 TrackStart& MediaReceiver::get_track_start(const Peer& sender, TrackId track) {

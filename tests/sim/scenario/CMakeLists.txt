@@ -29,8 +29,13 @@ add_test(NAME scenario.stability.site-loss-webrtc COMMAND listcast-sim
   --scenario ${PROJECT_SOURCE_DIR}/scenarios/stability/site-loss-webrtc.json)
 set_tests_properties(scenario.stability.failure-between-stalls scenario.stability.site-loss-webrtc
   PROPERTIES LABELS scenario)
-# A known issue (docs/known-issues.md): the first check must fail, and no other one.
-set_tests_properties(scenario.stability.link-stall PROPERTIES
+foreach(name failure-after-drain muted-uplink-cut)
+  add_test(NAME scenario.stability.${name} COMMAND listcast-sim
+    --scenario ${PROJECT_SOURCE_DIR}/scenarios/stability/${name}.json)
+endforeach()
+# Known issues (docs/known-issues.md): the first check must fail, and no other one.
+set_tests_properties(scenario.stability.link-stall scenario.stability.failure-after-drain
+  scenario.stability.muted-uplink-cut PROPERTIES LABELS scenario
   PASS_REGULAR_EXPRESSION "\"valid\":true,\"checks\":.{[^}]*\"status\":\"fail\""
   FAIL_REGULAR_EXPRESSION "},{[^}]*\"status\":\"[^p]|: FAIL")
 listcast_add_scenario_test(relays/failure-series --call-count 4)

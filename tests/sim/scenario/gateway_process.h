@@ -13,7 +13,11 @@ class GatewayProcess final : public Process, public WebSocketServer, private gat
  public:
   GatewayProcess(World& world, SimulatedPlatform& platform,
                  const std::shared_ptr<const gateway::GatewayConfig>& config, size_t site);
-  ~GatewayProcess() override { core_.reset(); }
+  // The other processes may no longer exist.
+  ~GatewayProcess() override {
+    mark_dead();
+    core_.reset();
+  }
 
   // What GET /v1/verdicts would return. Only while it runs.
   std::vector<telemetry::PublishedVerdict> list_verdicts() const;

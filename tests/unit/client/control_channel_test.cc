@@ -45,5 +45,16 @@ TEST(ControlChannelTest, SilentPeerGetsEachRosterBrieflyAndAgainAsSoonAsItAnswer
   EXPECT_EQ(count_rosters(10ms), 1);
 }
 
+TEST(ControlChannelTest, RepeatedNoticesOfOneMoveCauseOneNewVersion) {
+  ControlChannel channel;
+  const TimePoint now{1000s};
+  channel.set_state(now, "state", /*reports_failover=*/false);
+  proto::ControlMessage notice;
+  notice.set_state_version(uint64_t{1} << kEpochShift);
+  for (int count = 0; count < 3; ++count) channel.handle_message(now, notice);
+  EXPECT_EQ(channel.get_announced_epoch(), 1);
+  EXPECT_EQ(channel.get_state_version(), 2);
+}
+
 }  // namespace
 }  // namespace listcast::client
