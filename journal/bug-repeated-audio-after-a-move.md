@@ -48,6 +48,9 @@ From 200 ms without an answer, the new host therefore also sends its epoch witho
 needs no acknowledgement of the state. `SenderThatDoesNotHearOfTheMoveIsDeliveredAgain`, whose sender receives at most 100 bytes per datagram, passes 120 of 120 seeds, and the tests of the order 393 of 393.
 These messages end after 5 s of silence, so that a vanished peer costs no more than before.
 
+The first version had a livelock. The sender made a new state for each such message, and the new host's reply to that state was another. Two members of one gateway then never left their timer.
+The client's tests and 400 seeds without gateways had passed. A run of the gateway seeds had timed out, and was wrongly taken for slow. Only an epoch's first message now makes a new state.
+
 | Not built | Why |
 |---|---|
 | The timeout, for packets that no relay has marked as delayed | A path has up to seven hops, and their allowances add up to more than a useful timeout. The order would only be likely. |
