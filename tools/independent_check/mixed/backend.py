@@ -18,7 +18,7 @@ from harness.local_cluster import Cluster
 from .members import EventLog, SdkMember
 
 POLL_INTERVAL_S = 0.5
-CHURN_INTERVAL_S = 0.1
+CHURN_INTERVAL_S, JOIN_TIMEOUT_S = 0.1, 3
 CHURN_CALL_COUNT, CHURN_MEMBER_COUNT = 20, 40
 
 
@@ -58,6 +58,7 @@ def run_churn(cluster: Cluster, log: EventLog, stopped: threading.Event, seed: i
     with listcast.Context(cluster.cluster_file) as context:
         for index in itertools.count():
             if stopped.wait(CHURN_INTERVAL_S):
+                time.sleep(JOIN_TIMEOUT_S)  # Closing the context would cancel the last join.
                 return
             call = f"other{int(CHURN_CALL_COUNT ** generator.random())}"
             claims = {"call": call, "sub": f"churn{index}", "exp": time.time() + 3600}

@@ -189,7 +189,7 @@ def check_gaps(recording: Recording) -> list[Check]:
 
 def check_sequences(recording: Recording) -> Check:
     check = Check("P4 the SDK's packets and gaps cover each sequence number once, in order")
-    next_sequences: dict[tuple[str, str, int], int] = {}
+    next_sequences: dict[tuple[str, str, str], int] = {}
     for event in sorted(recording.list_events("media") + recording.list_events("gap"),
                         key=lambda event: float(event["time"])):
         if "track" in event:

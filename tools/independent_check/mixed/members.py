@@ -77,11 +77,12 @@ class SdkMember:
         match event:
             case listcast.Packet():
                 self.log.add_event("media", self.name, sender=event.sender_identity,
-                                   kind=event.kind.name.lower(), track=event.track_id,
-                                   sequence=event.sequence)
+                                   kind=event.kind.name.lower(), sequence=event.sequence,
+                                   track=f"{event.sender_id}/{event.track_id}")
             case listcast.Gap():
                 self.log.add_event("gap", self.name, sender=event.sender_identity,
-                                   track=event.track_id, sequence=event.first_sequence,
+                                   track=f"{event.sender_id}/{event.track_id}",
+                                   sequence=event.first_sequence,
                                    next_sequence=event.next_sequence, reason=event.reason.name)
             case listcast.DataMessage():
                 text = event.payload.decode(errors="replace")
