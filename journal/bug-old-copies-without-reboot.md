@@ -11,7 +11,42 @@ The two numbers take the end of the segment's path field, because a segment of a
 |---|---|
 | Store the file's birth time, and distrust a file with another one | Also catches copies onto fresh machines. But stopping all nodes and moving their current files, which loses nothing, would stop the directory, as would every move of a single replica. It misses `cp` over the file, and block snapshots. Not built. |
 | The same with the change time of a sentinel file | A recursive `chown`, as Kubernetes does at a mount, would turn each power loss into a stop. Not built. |
-| Compare a rebooted disk with the position that an untouched peer saw | That peer has nearly all the later changes itself, and the cold start merges them. It would mostly turn a right merge into a stop. Not built. |
+| Compare a rebooted disk with the position that an untouched peer saw | That peer has nearly all the later changes itself, and the cold start merges them. It would mostly turn a right merge into a stop. Built later, below: "nearly all" is a guess. |
 
-**What remains.** Old files *and* a reboot on most replicas, as with disk snapshots. Each node then has exactly the files, memory and messages that it would have after a power loss at the time of the copy, so no rule can stop
-one and let the other recover unattended. It is the argument of [restored memory](bug-memory-restore.md). `KnownIssueCopiesOfMostDisksLookLikeAPowerLoss` keeps that case.
+## With a reboot: witnesses
+
+Disk snapshots and a reboot leave no marker. The shard went back silently even when a running node had seen later positions, and it gave its members' later rosters a higher version with the old content, which
+undid their kicks. Now each of these stops the shard as "most disks are empty, damaged or old", until the right disks return or the operator restores.
+
+| Witness | Evidence |
+|---|---|
+| The remaining replica, or a node of other shards | Its first challenge has the position at which it last saw the node. A reboot started a new lineage before that comparison, so it never matched. The node now compares it with the disk that it loaded. |
+| The same, after the cold start | Each replica would find itself old, and copy from the two that had not yet. So the timeline collects the names of such disks, and copy requests and the catch-up spread them. |
+| A member, or a gateway for it | A receipt: the call's version and the timeline, with a MAC. It counts only against the cold start that directly continued that timeline. |
+
+| Other option | Finding |
+|---|---|
+| Compare positions by disk id, across lineages | Built first. One disk of an abandoned history had seen higher positions of the two right disks, and marked *them* as old (`AbandonedBackupTest`). |
+| A late witness makes the whole node recover | Built second. In seed 50004816 a node had long recovered from its old disk when another old disk told it so, and the shard stopped. Only a copy that is still relied on counts now. |
+| The signed roster as the member's proof | It names no timeline. A member could keep one from before an operator's restore, and stop the shard after any later power loss. |
+| Repair the call from the member's roster | A roster has no revocation, no other member's secret, and nothing of other calls. The shard would look right and still admit kicked tokens. |
+| Check receipts also if a replica kept running | That replica may vote between the read and the rotation, so a true receipt could exceed what the cold start found. It is a witness itself. |
+
+Each of the first four tests of `SnapshotTest` fails without its witness. `PowerLossesDuringChangesStopNoShard` and the simulator check that no true power loss stops a shard. Six tests of what follows an
+unnoticed rollback now hide the receipts, as clients of 0.5.0 would. An old disk that a peer recognizes no longer stops a cold start beside two intact ones.
+
+## What remains
+
+**Claim.** No protocol both recovers unattended from a power loss and keeps every change when most disks are rolled back with a reboot, unless it hears from a witness first.
+
+**Proof.** Take copies at time t. In history 1, all replicas lose power at t and start at t'. In history 2 they run on, a majority saves a change, and at t' all start from the copies. In both, whoever has seen that
+change is unreachable until t''. Up to t'' each replica has the same files, memory, clocks and messages in both, so it acts alike. If it answers a join before t'' in history 1, it does so without the change in history 2.
+A witness may be gone for good, so no finite wait separates them. It is the argument of [restored memory](bug-memory-restore.md), and `KnownIssueCopiesOfMostDisksLookLikeAPowerLoss` keeps it.
+
+A wait for members would shorten the time before the stop, which is up to one poll interval, and prolong every true power loss by as much. It was not built.
+
+**Witnesses that are not used,** although no proof excludes them:
+
+- a node, if the replica rebooted between the copy and the rollback, because it cannot tell that from an abandoned history. Across a cold start the timelines differ, which stops the shard unless all replicas were rolled back;
+- a member of release 0.5.0, or one that returns only after a second cold start;
+- a member, if one replica kept running. That replica is a witness unless it was cut off from the others.

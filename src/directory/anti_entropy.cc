@@ -59,6 +59,7 @@ void AntiEntropy::request_differences(const Shard& shard, Comparison& comparison
   request.set_nonce(comparison.nonce);
   request.set_after_name(comparison.after_name);
   request.set_last_name(comparison.last_name);
+  if (!shard.timeline.old_disk_names().empty()) *request.mutable_timeline() = shard.timeline;
   network_.send_message(shard.nodes[comparison.slot], MessageType::kCopyRequest, request);
 }
 

@@ -73,13 +73,15 @@ auth::TokenResult verify_token(const NodeContext& context, std::string_view toke
 
 ClientService::ClientService(NodeContext& context, const PeerNetwork& network,
                              RevocationArchive& archive, WatchService& watches,
-                             MemberExpiry& expiry, ChangeNotifier& notifier, DatagramSink& sink)
+                             MemberExpiry& expiry, ChangeNotifier& notifier,
+                             CommitReceipts& receipts, DatagramSink& sink)
     : context_(context),
       network_(network),
       archive_(archive),
       watches_(watches),
       expiry_(expiry),
       notifier_(notifier),
+      receipts_(receipts),
       endpoint_(membership::make_endpoint_options(), *this, sink, context.random),
       sink_(sink),
       unknown_key_limiter_(kMaxUnknownKeyAnswersPerSecond, kMaxUnknownKeyAnswersPerSecond),
@@ -208,6 +210,8 @@ void ClientService::handle_request(ClientSession& client, ByteView record) {
                         *refusal);
   }
   client.roster_version = std::max(client.roster_version, request.roster_version());
+  if (request.has_receipt()) client.presented_receipt.reset(request.release_receipt());
+  receipts_.check_receipt(client);
   client.accepts_chunks = request.accepts_chunks();
   record_join_age(client, request);
   if (request.kind() == Request::POLL || request.kind() == Request::ACKNOWLEDGE) {
@@ -482,6 +486,7 @@ void ClientService::handle_result(uint64_t client_id, uint64_t request_id, Reque
                                       kind == Request::JOIN ? 0 : client.roster_version);
   response.set_request_id(request_id);
   response.set_ticket_key_id(ticket_key.id);
+  receipts_.add_receipt(client, response);
   if (const proto::MemberSecret* member = find_member(*result.commit->value, client.incarnation);
       member != nullptr && kind == Request::JOIN) {
     response.set_has_stale_address(member->address() !=

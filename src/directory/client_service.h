@@ -16,7 +16,7 @@ class ClientService final : private link::EndpointHandler {
  public:
   ClientService(NodeContext& context, const PeerNetwork& network, RevocationArchive& archive,
                 WatchService& watches, MemberExpiry& expiry, ChangeNotifier& notifier,
-                DatagramSink& sink);
+                CommitReceipts& receipts, DatagramSink& sink);
 
   // Joins may have waited in the socket buffer while this process was paused.
   void handle_pause();
@@ -77,6 +77,7 @@ class ClientService final : private link::EndpointHandler {
   WatchService& watches_;
   MemberExpiry& expiry_;
   ChangeNotifier& notifier_;
+  CommitReceipts& receipts_;
   link::Endpoint endpoint_;
   DatagramSink& sink_;
   TokenBucket unknown_key_limiter_;

@@ -36,6 +36,10 @@ struct ClientSession {
   // is not known to have joined.
   uint64_t roster_version = 0;
 
+  // See CommitReceipts.
+  uint64_t receipt_version = 0;
+  std::unique_ptr<membership::proto::CommitReceipt> presented_receipt;
+
   // The latest attempt of each request that is in progress.
   std::map<uint64_t, uint32_t> pending_attempts;
   // Join attempts up to this one are ignored, so that a delayed one cannot undo a refusal.

@@ -33,6 +33,12 @@ void DurablePositions::start_batch(bool changes_register, proto::StoredNode& nod
   }
 }
 
+void DurablePositions::start_lineage_after_reboot() {
+  loaded_lineage_id_ = lineage_id_;
+  loaded_position_ = position_;
+  start_lineage();
+}
+
 void DurablePositions::start_lineage() {
   lineage_id_ = context_.random() | 1;
   observe_own_epoch(std::exchange(epoch_, 0));
@@ -77,6 +83,15 @@ void DurablePositions::observe_peer(NodeIndex node, BootId boot_id, uint64_t pos
 
 bool DurablePositions::has_later_lineage(const proto::SeenPosition& seen) const {
   return epoch_ != 0 && seen.latest_epoch() >= epoch_ && seen.latest_lineage_id() != lineage_id_;
+}
+
+bool DurablePositions::detect_old_copy(const proto::SeenPosition& seen) {
+  if (loaded_lineage_id_ == 0 || seen.lineage_id() != loaded_lineage_id_ ||
+      seen.position() <= loaded_position_) {
+    return false;
+  }
+  loaded_lineage_id_ = 0;
+  return true;
 }
 
 bool DurablePositions::has_lost_writes(const proto::SeenPosition& seen) const {

@@ -25,6 +25,8 @@ class DurablePositions {
   uint64_t get_durable_position() const { return durable_position_; }
 
   void start_lineage();
+  // The same for a disk that was just loaded and does not match the restart marker.
+  void start_lineage_after_reboot();
   // The node has drawn a new boot id, and has lost nothing.
   void start_boot() { inherited_position_ = position_; }
   uint64_t get_lineage_id() const { return lineage_id_; }
@@ -47,6 +49,9 @@ class DurablePositions {
   }
   // Whether a peer has seen this disk's lineage at a later position, or has seen it end.
   bool has_lost_writes(const proto::SeenPosition& seen) const;
+  // Whether a peer has seen the lineage that the disk had at a reboot at a later position. A peer
+  // says so in its first challenge. It is true only once.
+  bool detect_old_copy(const proto::SeenPosition& seen);
   // Whether a peer has seen a lineage with a later epoch. That may have been on another timeline.
   bool has_later_lineage(const proto::SeenPosition& seen) const;
 
@@ -61,6 +66,9 @@ class DurablePositions {
   uint64_t durable_position_ = 0;
   // The part of `position_` that earlier boots account for.
   uint64_t inherited_position_ = 0;
+  // Of the disk at a reboot, or 0.
+  uint64_t loaded_lineage_id_ = 0;
+  uint64_t loaded_position_ = 0;
   // Indexed by NodeIndex.
   std::vector<proto::SeenPosition> seen_positions_;
 };

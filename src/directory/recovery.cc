@@ -99,9 +99,25 @@ std::vector<StoppedShard> Recovery::list_stopped_shards() const {
   return shards;
 }
 
+void Recovery::report_old_disks(Shard& shard, const std::vector<std::string>& names) {
+  if (!store_.add_old_disks(shard, names)) return;
+  ++context_.counters.rollback_count;
+  start_copies();
+  network_.announce_status();
+}
+
+void Recovery::observe_old_disks(Shard& shard, const proto::Timeline& timeline) {
+  const auto& names = timeline.old_disk_names();
+  if (shard.is_local() && !names.empty() && !shard.timeline.ids().empty() &&
+      !are_timelines_different(shard.timeline.ids(), timeline.ids())) {
+    report_old_disks(shard, {names.begin(), names.end()});
+  }
+}
+
 void Recovery::handle_copy_request(NodeIndex sender, Shard& shard,
                                    const proto::CopyRequest& request) {
   if (!store_.is_placement_durable()) return;
+  observe_old_disks(shard, request.timeline());
   proto::CopyChunk chunk = build_copy_chunk(shard, request, store_.get_counter());
   if (request.lineage_id() == 0)
     return network_.send_message(sender, MessageType::kCopyChunk, chunk);
@@ -123,6 +139,7 @@ void Recovery::handle_copy_request(NodeIndex sender, Shard& shard,
 }
 
 void Recovery::handle_copy_chunk(NodeIndex sender, Shard& shard, const proto::CopyChunk& chunk) {
+  observe_old_disks(shard, chunk.timeline());
   const auto copy = std::ranges::find(copies_, &shard, &ShardCopy::shard);
   if (copy == copies_.end()) return;
   const auto transfer = std::ranges::find(copy->transfers, sender, &Transfer::donor);
@@ -261,6 +278,7 @@ void Recovery::request_chunk(const Shard& shard, Transfer& transfer) {
   // A disk of a release before 0.4.0 has the id 0, which marks a catch-up. All other ids are odd.
   request.set_lineage_id(store_.get_positions().get_lineage_id() | 1);
   request.set_disk_id(store_.get_disk_id());
+  if (!shard.timeline.old_disk_names().empty()) *request.mutable_timeline() = shard.timeline;
   request.set_is_source(is_any_source(shard.handover));
   network_.send_message(transfer.donor, MessageType::kCopyRequest, request);
   transfer.timeout = context_.now + network_.get_retransmission_timeout(transfer.donor);
@@ -277,7 +295,8 @@ bool Recovery::try_finish_copy(ShardCopy& copy) {
       return is_required(copy, transfer) && transfer.donor_timeline &&
              transfer.donor_timeline->is_intact();
     });
-    // Copies of most disks' files from this timeline look like a power loss.
+    // Without a witness, copies of most disks' files from this timeline look like a power loss.
+    record_cold_start(copy);
     if (!shard.registers.empty()) store_.raise_restore_counter(shard, store_.get_counter());
   } else {
     return false;
@@ -286,6 +305,22 @@ bool Recovery::try_finish_copy(ShardCopy& copy) {
   handle_content_(shard);
   store_.mark_recovered(shard, [this] { network_.announce_status(); });
   return true;
+}
+
+// A running replica or a handover could have saved a change of those timelines after it was read.
+void Recovery::record_cold_start(const ShardCopy& copy) {
+  Shard& shard = *copy.shard;
+  if (shard.erased_timeline_ids.empty() || !shard.recovering_names.empty() ||
+      std::ranges::any_of(copy.transfers, &Transfer::is_donor_recovered)) {
+    return;
+  }
+  proto::ColdStart& cold_start = *shard.timeline.mutable_cold_start();
+  cold_start.mutable_previous_ids()->Assign(shard.erased_timeline_ids.begin(),
+                                            shard.erased_timeline_ids.end());
+  uint64_t max_counter = shard.purge_floor;
+  for (const auto& [call_name, entry] : shard.registers)
+    max_counter = std::max(max_counter, entry.accepted.counter);
+  cold_start.set_max_counter(max_counter);
 }
 
 bool Recovery::has_recovered_majority(const ShardCopy& copy) {
@@ -366,9 +401,15 @@ void Recovery::apply_copies(const ShardCopy& copy, bool keeps_own_content,
   ShardContent content = keeps_own_content ? take_snapshot(shard).content : ShardContent{};
   proto::Timeline timeline;
   if (keeps_own_content || shard.rotation_phase != RotationPhase::kNone) timeline = shard.timeline;
+  if (!keeps_own_content) timeline.clear_cold_start();
   for (const Transfer& transfer : copy.transfers) {
     if (!transfer.is_complete || !is_used(transfer)) continue;
     merge_content(content, transfer.content);
+    if (transfer.donor_timeline && transfer.donor_timeline->has_cold_start() &&
+        transfer.donor_timeline->cold_start().max_counter() >=
+            timeline.cold_start().max_counter()) {
+      *timeline.mutable_cold_start() = transfer.donor_timeline->cold_start();
+    }
     // The donor may have been read before the rotation.
     if (shard.rotation_phase != RotationPhase::kIdsErased && transfer.donor_timeline)
       merge_timeline(timeline, *transfer.donor_timeline);

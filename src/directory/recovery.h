@@ -27,6 +27,9 @@ class Recovery {
   void start_copies();
   void handle_copy_request(NodeIndex sender, Shard& shard, const proto::CopyRequest& request);
   void handle_copy_chunk(NodeIndex sender, Shard& shard, const proto::CopyChunk& chunk);
+  // The disks of `names` were old at the cold start that began the shard's timeline. If those are
+  // most, the shard stops, on this replica and on each that it then asks for a copy.
+  void report_old_disks(Shard& shard, const std::vector<std::string>& names);
   void handle_boot_change(NodeIndex node);
   // Something that a copy waits for has happened.
   void schedule_check() { deadline_ = context_.now; }
@@ -90,6 +93,8 @@ class Recovery {
                                  Ballot ballot);
   proto::Timeline read_timeline(NodeIndex donor, const proto::CopyChunk& chunk) const;
   // Returns whether the shard has been recovered.
+  void observe_old_disks(Shard& shard, const proto::Timeline& timeline);
+  void record_cold_start(const ShardCopy& copy);
   bool try_finish_copy(ShardCopy& copy);
   static bool has_recovered_majority(const ShardCopy& copy);
   // Whether the complete copies of donors that have lost nothing hold every saved change.

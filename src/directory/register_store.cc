@@ -87,7 +87,7 @@ void RegisterStore::load_state(const StoredState& state) {
   const bool has_shards = load_shards(state, node, previous_names);
   const bool is_intact = load_registers(state) && has_shards && has_node && !has_damage_entry_;
   const bool is_current = is_intact && state.is_current;
-  if (!is_current) positions_.start_lineage();
+  if (!is_current) positions_.start_lineage_after_reboot();
   disk_id_ = is_intact && node.disk_id() != 0 ? node.disk_id() : positions_.get_lineage_id() | 1;
   // The restart marker shows that the monotonic clock has kept running.
   if (is_current && node.has_clock_epoch_ms())
@@ -95,6 +95,7 @@ void RegisterStore::load_state(const StoredState& state) {
   for (Shard* shard : context_.shard_table) {
     shard->is_recovered &= is_current;
     if (!is_current) revoke_sources(shard->handover);
+    if (!is_current) shard->loaded_copy = LoadedCopy::kUnproven;
     if (!is_intact) mark_damaged(*shard);
     const std::vector<std::string>& names = placement.shard_names[shard->index];
     if (names != previous_names[shard->index])
@@ -345,6 +346,9 @@ void RegisterStore::replace_content(Shard& shard, const ShardContent& content,
   raise_purge_floor(shard, content.purge_floor);
   shard.min_issue_time_ms = content.min_issue_time_ms;
   shard.restore_counter = content.restore_counter;
+  const bool is_merged =
+      shard.loaded_copy == LoadedCopy::kUnproven && !shard.erased_timeline_ids.empty();
+  shard.loaded_copy = is_merged ? LoadedCopy::kMerged : LoadedCopy::kUnused;
   shard.timeline = std::move(timeline);
   shard.timeline.set_is_intact(true);
   shard.handover.set_is_settled(true);
@@ -373,6 +377,7 @@ void RegisterStore::install_shard(Shard& shard, const ShardInstallation& install
 void RegisterStore::revoke_recovery(Shard& shard) {
   is_stored_as_recovered_[shard.index] = shard.is_recovered = false;
   shard.rotation_phase = RotationPhase::kNone;
+  shard.erased_timeline_ids.clear();
   revoke_sources(shard.handover);
   mark_shard_dirty(shard);
 }
@@ -407,8 +412,9 @@ void RegisterStore::observe_removal() {
 
 bool RegisterStore::detect_rollback(const proto::SeenPosition& seen) {
   positions_.observe_own_epoch(seen.latest_epoch());
+  const bool has_stopped_shard = positions_.detect_old_copy(seen) && distrust_loaded_copies();
   const bool has_lost_writes = positions_.has_lost_writes(seen);
-  if (!has_lost_writes && !positions_.has_later_lineage(seen)) return false;
+  if (!has_lost_writes && !positions_.has_later_lineage(seen)) return has_stopped_shard;
   positions_.start_lineage();
   if (has_lost_writes) disk_id_ = positions_.get_lineage_id();
   is_node_dirty_ = true;
@@ -419,6 +425,41 @@ bool RegisterStore::detect_rollback(const proto::SeenPosition& seen) {
     revoke_recovery(*shard);
     if (has_lost_writes) mark_damaged(*shard);
   }
+  return true;
+}
+
+bool RegisterStore::distrust_loaded_copies() {
+  bool has_stopped_shard = false;
+  for (Shard* shard : context_.shard_table) {
+    const LoadedCopy copy = std::exchange(shard->loaded_copy, LoadedCopy::kUnused);
+    if (copy != LoadedCopy::kUnused && !shard->erased_timeline_ids.empty() && shard->is_local())
+      has_stopped_shard |= add_old_disks(*shard, {context_.options.node_name});
+    if (copy != LoadedCopy::kUnproven || !shard->timeline.is_intact()) continue;
+    has_stopped_shard = true;
+    disk_id_ = context_.random() | 1;
+    discard_copy(*shard);
+  }
+  context_.counters.rollback_count += has_stopped_shard;
+  return has_stopped_shard;
+}
+
+// No peer combines what it has read of the shard before and after.
+void RegisterStore::discard_copy(Shard& shard) {
+  context_.boot_id = context_.random() | 1;
+  positions_.start_boot();
+  revoke_recovery(shard);
+  mark_damaged(shard);
+}
+
+bool RegisterStore::add_old_disks(Shard& shard, const std::vector<std::string>& names) {
+  for (const std::string& name : names) {
+    if (add_old_disk(shard.timeline, name)) mark_shard_dirty(shard);
+  }
+  if (!shard.timeline.is_intact() ||
+      std::cmp_less(shard.timeline.old_disk_names_size(), shard.get_quorum_size())) {
+    return false;
+  }
+  discard_copy(shard);
   return true;
 }
 

@@ -54,10 +54,14 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
         empty_calls_(context_, proposer_),
         expiry_(context_, network_, proposer_, presence_, environment.client_sink,
                 environment.relay_sink),
-        watches_(context_, store_, network_, proposer_, presence_, expiry_),
+        receipts_(context_,
+                  [this](Shard& shard) {
+                    recovery_.report_old_disks(shard, context_.placement.shard_names[shard.index]);
+                  }),
+        watches_(context_, store_, network_, proposer_, presence_, expiry_, receipts_),
         notifier_(context_, store_, network_, proposer_, watches_, environment.client_sink,
                   environment.relay_sink),
-        clients_(context_, network_, archive_, watches_, expiry_, notifier_,
+        clients_(context_, network_, archive_, watches_, expiry_, notifier_, receipts_,
                  environment.client_sink) {}
 
   Implementation& advance_time(TimePoint now) {
@@ -387,6 +391,7 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
   EventOutbox outbox_;
   EmptyCallExpiry empty_calls_;
   MemberExpiry expiry_;
+  CommitReceipts receipts_;
   WatchService watches_;
   ChangeNotifier notifier_;
   ClientService clients_;

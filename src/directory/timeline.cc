@@ -29,8 +29,15 @@ void add_timeline_id(proto::Timeline& timeline, uint64_t id) {
   if (std::ranges::count(timeline.ids(), id) == 0) timeline.add_ids(id);
 }
 
+bool add_old_disk(proto::Timeline& timeline, const std::string& name) {
+  if (std::ranges::count(timeline.old_disk_names(), name) > 0) return false;
+  timeline.add_old_disk_names(name);
+  return true;
+}
+
 void merge_timeline(proto::Timeline& timeline, const proto::Timeline& other) {
   for (const uint64_t id : other.ids()) add_timeline_id(timeline, id);
+  for (const std::string& name : other.old_disk_names()) add_old_disk(timeline, name);
   timeline.set_is_derived(timeline.is_derived() || other.is_derived());
   timeline.set_start_time_ms(std::max(timeline.start_time_ms(), other.start_time_ms()));
 }

@@ -16,6 +16,8 @@ bool are_timelines_different(const auto& left_ids, const auto& right_ids) {
 }
 
 void add_timeline_id(proto::Timeline& timeline, uint64_t id);
+// Returns whether `name` is new.
+bool add_old_disk(proto::Timeline& timeline, const std::string& name);
 // Adds the ids of `other`.
 void merge_timeline(proto::Timeline& timeline, const proto::Timeline& other);
 // Returns the timeline of an intact disk that has only `id`.

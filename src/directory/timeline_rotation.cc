@@ -43,7 +43,16 @@ void TimelineRotation::handle_change(NodeIndex sender, Shard& shard,
                                      const proto::TimelineChange& change) {
   if (change.boot_id() != context_.boot_id || change.timeline_id() != compute_next_id(shard))
     return;
+  if (std::ranges::count(shard.timeline.ids(), change.timeline_id()) == 0) {
+    shard.timeline.clear_old_disk_names();
+    shard.erased_timeline_ids.clear();
+    if (shard.loaded_copy == LoadedCopy::kMerged) shard.loaded_copy = LoadedCopy::kUnused;
+  }
   if (change.is_exclusive()) {
+    for (const uint64_t id : shard.timeline.ids()) {
+      if (id != change.timeline_id() && shard.timeline.is_intact())
+        shard.erased_timeline_ids.push_back(id);
+    }
     shard.timeline.clear_ids();
     shard.timeline.clear_is_derived();
     shard.timeline.clear_is_installed();

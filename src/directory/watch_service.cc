@@ -66,13 +66,15 @@ bool has_informed_successor(const ClientSession& client, std::span<ClientSession
 }  // namespace
 
 WatchService::WatchService(NodeContext& context, RegisterStore& store, PeerNetwork& network,
-                           Proposer& proposer, Presence& presence, MemberExpiry& expiry)
+                           Proposer& proposer, Presence& presence, MemberExpiry& expiry,
+                           CommitReceipts& receipts)
     : context_(context),
       store_(store),
       network_(network),
       proposer_(proposer),
       presence_(presence),
       expiry_(expiry),
+      receipts_(receipts),
       push_limiter_(kMaxTimedPushesPerSecond, kMaxTimerBurst) {}
 
 void WatchService::handle_poll(ClientSession& client, const membership::proto::Request& request) {
@@ -323,6 +325,7 @@ void WatchService::store_address(const ClientSession& client) {
 
 membership::proto::Response WatchService::add_watch_fields(ClientSession& client,
                                                            membership::proto::Response response) {
+  receipts_.add_receipt(client, response);
   response.set_ticket_key_id(context_.options.keys.ticket.front().id);
   for (const cluster::SecretKey& key : context_.options.keys.ticket)
     response.mutable_ticket_key_ids()->push_back(static_cast<char>(key.id));
@@ -411,8 +414,10 @@ void WatchService::repair_commit(const std::string& call_name) {
   const Register* entry = shard.find_register(call_name);
   const bool has_value = entry != nullptr && entry->value != nullptr;
   uint64_t held_version = 0;
-  for (const ClientSession* client : call.watchers)
+  for (ClientSession* client : call.watchers) {
+    receipts_.check_receipt(*client);
     held_version = std::max(held_version, client->roster_version);
+  }
   const bool is_watcher_ahead =
       held_version > (has_value ? entry->value->version() : shard.purge_floor);
   if (has_value && !is_watcher_ahead && entry->value->version() <= entry->get_committed_version())

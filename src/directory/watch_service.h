@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "directory/client_session.h"
+#include "directory/commit_receipts.h"
 #include "directory/member_expiry.h"
 #include "directory/presence.h"
 #include "directory/proposer.h"
@@ -14,7 +15,7 @@ namespace listcast::directory {
 class WatchService {
  public:
   WatchService(NodeContext& context, RegisterStore& store, PeerNetwork& network, Proposer& proposer,
-               Presence& presence, MemberExpiry& expiry);
+               Presence& presence, MemberExpiry& expiry, CommitReceipts& receipts);
 
   // Handles a POLL or an ACKNOWLEDGE of an authorized client.
   void handle_poll(ClientSession& client, const membership::proto::Request& request);
@@ -73,6 +74,7 @@ class WatchService {
   Proposer& proposer_;
   Presence& presence_;
   MemberExpiry& expiry_;
+  CommitReceipts& receipts_;
   absl::flat_hash_map<std::string, Call> calls_;
   absl::flat_hash_map<uint64_t, ClientSession*> watchers_;
   // Early attempts come first, because late ones mostly go to clients that are unreachable.

@@ -163,6 +163,7 @@ void ReplicaConnections::send_request(TimePoint now, size_t rank, proto::Request
   request.set_protocol_version(kProtocolVersion);
   request.set_accepts_chunks(true);
   if (connection.channel && !is_poll) request.set_media_port(shared_access_.media_port);
+  if (receipt_ && !connection.is_authorized) *request.mutable_receipt() = *receipt_;
   listener_.complete_request(now, request,
                              !connection.is_authorized && !(is_poll && connection.omits_token));
   const std::string bytes = request.SerializeAsString();
@@ -418,6 +419,8 @@ void ReplicaConnections::handle_response(TimePoint now, size_t rank,
   if (!is_saved && response.request_id() == 0 && std::exchange(connection.omits_token, false))
     return send_poll(now, rank);
   if (is_saved) connection.is_authorized = true;
+  if (response.has_receipt() && (!receipt_ || response.receipt().version() >= receipt_->version()))
+    receipt_ = response.receipt();
   if (response.is_unsolicited() && connection.state != State::kHealthy) {
     handle_notification(now, rank);
   } else if (response.is_unsolicited() && connection.has_watch && is_watching_ &&

@@ -168,6 +168,7 @@ class ReplicaConnections final : private link::EndpointHandler {
   SharedAccess shared_access_;
   std::string call_name_;
   Bytes reconnect_datagram_;
+  std::optional<proto::CommitReceipt> receipt_;
   std::vector<Connection> connections_;
   bool is_watching_ = false;
   bool has_requests_ = false;

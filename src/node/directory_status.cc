@@ -44,7 +44,7 @@ struct StopReasonText {
 const StopReasonText& describe_stop_reason(directory::StopReason reason) {
   static constexpr std::array<StopReasonText, 3> kTexts = {{
       {"uninitialized", "the directory is not initialized"},
-      {"too_few_intact_disks", "most disks are empty or damaged"},
+      {"too_few_intact_disks", "most disks are empty, damaged or old"},
       {"timelines_differ", "the disks have different histories"},
   }};
   return kTexts.at(to_integer(reason));

@@ -382,7 +382,8 @@ TEST_F(ColdStartTest, RestoreStartsNoShardBeforeItHasReachedEveryReplica) {
   check_only_new_call_exists();
 }
 
-// The disks are in the state that a power loss just after the copies would have left.
+// The disks are in the state that a power loss just after the copies would have left, and no node
+// or member has seen the later change.
 TEST_F(ColdStartTest, KnownIssueCopiesOfMostDisksLookLikeAPowerLoss) {
   start_cluster();
   save_join("alice");

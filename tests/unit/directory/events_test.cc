@@ -281,13 +281,13 @@ TEST_F(EventsTest, EventsAfterARestoreOfAllReplicasHaveNewIds) {
   const std::vector<StoredState> backups = copy_disks();
   join("bob");
   run_for(1s);
-  restore_disks(backups);
+  restore_disks_without_witness(backups);
   for (const char* identity : {"carol", "dave"}) {
     // The sequence numbers go back with the backups.
     events.clear();
     leave(join(identity));
     run_for(5s);
-    restore_disks(backups);
+    restore_disks_without_witness(backups);
   }
   EXPECT_EQ(events_by_id.size(), 6);
 }

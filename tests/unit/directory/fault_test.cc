@@ -93,7 +93,7 @@ TEST_F(FaultTest, MembersApplyChangesAfterAllReplicasWereRestored) {
     }
   }
   TestClient& carol = join("carol");
-  restore_disks(backups);
+  restore_disks_without_witness(backups);
   ASSERT_EQ(run_admin_request(0, {AdminRequest::Action::kKick, "call", "bob"}).status,
             AdminResult::Status::kSaved);
   run_for(2s);
@@ -113,7 +113,7 @@ TEST_F(FaultTest, MemberRepeatsTheFilterAndLocatorsThatARestoreHasLost) {
   alice.core->set_locators(network.now, {.version = 7});
   alice.core->expedite_locator_update(network.now);
   run_for(2s);
-  restore_disks(backups);
+  restore_disks_without_witness(backups);
   run_for(25s);
   const membership::Member& member = bob.core->get_roster().members.at(0);
   EXPECT_THAT(member.filter.identities, IsEmpty());
@@ -124,7 +124,7 @@ TEST_F(FaultTest, MemberOfACallThatTheRestoredReplicasLackIsRemoved) {
   start_cluster();
   const std::vector<StoredState> backups = copy_disks();
   TestClient& alice = join("alice");
-  restore_disks(backups);
+  restore_disks_without_witness(backups);
   run_for(20s);
   EXPECT_TRUE(alice.removal);
 }
@@ -156,7 +156,7 @@ TEST_F(FaultTest, JoinAfterARestoreOfAllReplicasGetsNoIdOfALostMember) {
       ASSERT_GT(id, std::exchange(last_id, id));
       leave(guest);
     }
-    restore_disks(backups);
+    restore_disks_without_witness(backups);
   }
 }
 
@@ -169,7 +169,7 @@ TEST_F(FaultTest, JoinDuringTheFirstReadAfterARestoreGetsNoIdOfALostMember) {
   TestClient& bob = join("bob");
   bob.port->is_stopped = true;
   for (Duration delay = 0ms; delay < 60ms; delay += 5ms) {
-    restore_disks(backups);
+    restore_disks_without_witness(backups);
     run_for(500ms);
     TestClient& guest = start_join(make_token("guest"));
     run_for(delay);

@@ -164,6 +164,19 @@ void DirectoryTest::restore_disks(const std::vector<StoredState>& backups) {
     ASSERT_TRUE(wait_until([&] { return is_available(index); }, 10s));
 }
 
+void DirectoryTest::restore_disks_without_witness(std::vector<StoredState> backups) {
+  const uint64_t mask = random();
+  for (StoredState& backup : backups) {
+    for (auto& [key, bytes] : backup.entries) {
+      proto::StoredShard shard;
+      if (!key.starts_with("shard/") || !shard.ParseFromString(bytes)) continue;
+      for (uint64_t& id : *shard.mutable_timeline()->mutable_ids()) id ^= mask;
+      bytes = shard.SerializeAsString();
+    }
+  }
+  restore_disks(backups);
+}
+
 void DirectoryTest::reload_nodes() {
   for (size_t index = 0; index < nodes.size(); ++index) {
     if (nodes[index].replica) nodes[index].replica->reload_config(network.now, make_options(index));

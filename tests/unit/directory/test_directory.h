@@ -90,6 +90,8 @@ class DirectoryTest : public ::testing::Test {
   std::vector<StoredState> copy_disks() const;
   // Restarts all nodes on `backups`, and waits until they are available.
   void restore_disks(const std::vector<StoredState>& backups);
+  // The same where the members' receipts prove nothing, as with clients of release 0.5.0.
+  void restore_disks_without_witness(std::vector<StoredState> backups);
   void reload_nodes();
   ReplicaOptions make_options(size_t index) const;
   // Returns the node that the clients of `call_name` prefer in `rank`-th position.

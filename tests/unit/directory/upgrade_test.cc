@@ -91,7 +91,12 @@ TEST_P(ReleaseTest, UpgradeWithoutARebootFencesEveryEarlierFile) {
   run_for(1s);
   save_join("new");
   cut_power(1);
-  restore_disk(0, disks[0]);
+  // As after a reboot in between, the peers' positions say nothing about this file.
+  StoredState earlier_disk = disks[0];
+  proto::StoredNode record = parse_stored_node(earlier_disk);
+  if (record.lineage_id() != 0) record.set_lineage_id(record.lineage_id() + 2);
+  earlier_disk.entries["node"] = record.SerializeAsString();
+  restore_disk(0, earlier_disk);
   start_node(1);
   check_timelines_differ(0, {0});
   restore_disk(0, {});

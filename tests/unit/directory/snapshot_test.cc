@@ -1,0 +1,140 @@
+// Most replicas get old files back and reboot. Whoever has seen a later change stops the shard.
+#include "tests/unit/directory/recovery_fixture.h"
+
+namespace listcast::directory {
+namespace {
+
+class SnapshotTest : public RecoveryFixture {
+ protected:
+  void roll_back(const std::vector<size_t>& indexes, const std::vector<StoredState>& copies) {
+    for (const size_t node : indexes) kill_node(node);
+    for (const size_t node : indexes) restore_disk(node, copies[node]);
+  }
+
+  void check_replicas_have_stopped() {
+    run_for(3s);
+    for (const size_t node : list_replicas()) {
+      EXPECT_EQ(get_status(node).recovered_shard_count, 0) << node;
+      ASSERT_THAT(get_status(node).stopped_shards, ::testing::SizeIs(1));
+      EXPECT_EQ(get_status(node).stopped_shards[0].reason, StopReason::kTooFewIntactDisks);
+    }
+  }
+
+  std::vector<size_t> list_other_nodes() const {
+    std::vector<size_t> others;
+    for (size_t node = 0; node < nodes.size(); ++node) {
+      if (std::ranges::count(list_replicas(), node) == 0) others.push_back(node);
+    }
+    return others;
+  }
+};
+
+TEST_F(SnapshotTest, RemainingReplicaThatLacksTheChangeStopsTheShardUntilTheRightDisksReturn) {
+  start_cluster(3, 3, 1);
+  save_join("alice");
+  const std::vector<StoredState> copies = copy_disks();
+  // It gets the challenges, and no value.
+  should_drop = [&](const MemoryNetwork::Datagram& datagram) {
+    return datagram.destination == nodes[get_node(2)].peer_port->address &&
+           datagram.bytes.size() > 330;
+  };
+  save_join("bob");
+  run_for(300ms);
+  ASSERT_EQ(nodes[get_node(2)].replica->list_calls("", 1).at(0).member_count, 1);
+  const std::vector<StoredState> current_disks = copy_disks();
+  roll_back({get_node(0), get_node(1)}, copies);
+  should_drop = nullptr;
+  run_for(3s);
+  for (size_t node = 0; node < nodes.size(); ++node) EXPECT_FALSE(is_available(node));
+  roll_back({get_node(0), get_node(1)}, current_disks);
+  EXPECT_THAT(read_identities(0), ElementsAre("alice", "bob"));
+}
+
+TEST_F(SnapshotTest, NodeOfOtherShardsStopsTheShardAlsoIfItReturnsAfterTheColdStart) {
+  start_cluster(4, 3, 1);
+  const MemoryNetwork::Port* witness = nodes[list_other_nodes().at(0)].peer_port;
+  for (const bool is_late : {true, false}) {
+    const std::vector<StoredState> copies = copy_disks();
+    save_join("alice", is_late ? "call" : "other");
+    run_for(300ms);
+    const std::vector<StoredState> current_disks = copy_disks();
+    if (is_late) isolate_host(witness);
+    roll_back(list_replicas(), copies);
+    run_for(3s);
+    EXPECT_EQ(is_available(list_replicas()[0]), is_late);
+    // The replicas meet it one at a time, and could copy from each other in between.
+    std::vector<size_t> cut_nodes = list_replicas();
+    should_drop = [&](const MemoryNetwork::Datagram& datagram) {
+      return datagram.source == witness->address &&
+             std::ranges::any_of(cut_nodes, [&](size_t node) {
+               return datagram.destination == nodes[node].peer_port->address;
+             });
+    };
+    for (heal_network(); !cut_nodes.empty(); run_for(2s)) cut_nodes.pop_back();
+    should_drop = nullptr;
+    check_replicas_have_stopped();
+    roll_back(list_replicas(), current_disks);
+    EXPECT_THAT(read_identities(list_replicas()[0], is_late ? "call" : "other"),
+                ElementsAre("alice"));
+    run_for(1s);
+  }
+}
+
+TEST_F(SnapshotTest, MemberStopsTheShardAndKeepsItsRosterUntilARestore) {
+  start_cluster(3, 3, 1);
+  const TestClient& alice = join("alice");
+  join("mallory");
+  const std::vector<StoredState> copies = copy_disks();
+  run_admin_request(0, {AdminRequest::Action::kKick, "call", "mallory"});
+  run_for(1s);
+  roll_back({0, 1, 2}, copies);
+  run_for(membership::kMaxPollGap / 2);
+  check_replicas_have_stopped();
+  EXPECT_THAT(alice.list_identities(), ElementsAre("alice"));
+
+  // The stop outlasts a power loss, and the receipt of the abandoned history causes no other.
+  alice.port->is_stopped = true;
+  roll_back({0, 1, 2}, copy_disks());
+  check_replicas_have_stopped();
+  restore_shard(0, export_shard(0));
+  wait_until_all_available();
+  restore_disks(copy_disks());
+  alice.port->is_stopped = false;
+  run_for(1min);
+  for (size_t node = 0; node < nodes.size(); ++node) EXPECT_TRUE(is_available(node));
+}
+
+TEST_F(SnapshotTest, GatewayMemberStopsTheShardAlthoughItsCallHasChangedSince) {
+  start_cluster(5, 5, 1);
+  const std::vector<StoredState> copies = copy_disks();
+  const TestGateway& witness = add_gateway();
+  join("alice");
+  isolate_host(&witness.port);
+  restore_disks(copies);
+  gateway = nullptr;
+  save_join("bob");
+  heal_network();
+  run_for(membership::kMaxPollGap / 2);
+  check_replicas_have_stopped();
+}
+
+TEST_F(SnapshotTest, PowerLossesDuringChangesStopNoShard) {
+  start_cluster(4, 3, 2);
+  for (int round = 0; round < 12; ++round) {
+    for (int index = 0; index < 4; ++index) {
+      start_join(make_token(std::to_string(index), format_call_name(round % 3)));
+      run_for(random.draw_duration(0ms, 60ms));
+    }
+    for (size_t node = 0; node < nodes.size(); ++node) {
+      cut_power(node);
+      run_for(random.draw_duration(0ms, 20ms));
+    }
+    for (size_t node = 0; node < nodes.size(); ++node) start_node(node);
+    run_for(round % 2 == 0 ? 2s : 20s);
+    wait_until_all_available();
+  }
+  EXPECT_EQ(sum_counter(&ReplicaCounters::rollback_count), 0);
+}
+
+}  // namespace
+}  // namespace listcast::directory
