@@ -32,3 +32,6 @@ follows after one round trip, unless a direct session is responsive: that sessio
 
 **Wrong first try.** Sending it at once gave that member the change after 0.55 s. But the one extra datagram changed the result of seven seeded tests of rate control, in both directions.
 `MemberThatLosesItsRelaysAndItsAddressTogetherAppliesAChangeInTime` fails without the fix.
+
+**The same for a muted member** (seed 40074243, 2.12 s). Its relay is checked every 1.1 s, an idle session fails 0.8 s later, and the standbys took another second: up to 3.5 s in a unit test. The keepalive now leaves when
+all relays are silent, which gives 2.4 s. Meeting 2 s needs it at the first missed check. Every muted member of a lost site would then send one within 1.1 s, which raises the directory's rate by about two thirds (arithmetic) and breaks C4.

@@ -71,6 +71,10 @@ struct ClientSession {
   TimePoint connected_time;
   TimePoint poll_time;
   TimePoint push_time = kNever;
+  // The first push since the client was last heard, if that is later than get_receive_time.
+  TimePoint unanswered_push_time = TimePoint::min();
+  // The latest push had no roster, which follows once the client answers.
+  bool is_roster_withheld = false;
 
   // The pacing rate of large responses, the roster version of the latest, and when it has left.
   double bits_per_second = 0;

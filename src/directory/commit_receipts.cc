@@ -35,7 +35,8 @@ void CommitReceipts::add_receipt(ClientSession& client, membership::proto::Respo
   Shard& shard = *client.shard;
   const Register* entry = shard.find_register(client.call_name);
   if (!shard.is_recovered || shard.timeline.ids().empty() || entry == nullptr ||
-      entry->get_committed_version() <= client.receipt_version) {
+      entry->get_committed_version() <= client.receipt_version ||
+      entry->get_committed_version() > std::max(client.roster_version, response.roster_version())) {
     return;
   }
   CommitReceipt& receipt = *response.mutable_receipt();

@@ -16,7 +16,7 @@ class CommitReceipts {
   CommitReceipts(NodeContext& context, std::function<void(Shard&)> stop_shard)
       : context_(context), stop_shard_(std::move(stop_shard)) {}
 
-  // Adds a receipt of the call's latest commit, unless `client` has had it.
+  // Adds a receipt of the call's latest commit, unless `client` has had it or lacks that commit.
   void add_receipt(ClientSession& client, membership::proto::Response& response);
   // Checks `client.presented_receipt`, once its shard has recovered.
   void check_receipt(ClientSession& client);

@@ -92,7 +92,7 @@ void WatchService::handle_poll(ClientSession& client, const membership::proto::R
   const Commit* commit = entry != nullptr ? entry->commit.get() : nullptr;
   if (commit != nullptr && client.roster_version == 0) observe_join(client, *commit->value);
   if (commit != nullptr && is_behind(client, commit->value->version())) {
-    if (is_poll || client.push_time == kNever) push_commit(client, *commit, is_poll);
+    if (is_poll || client.push_time == kNever || client.is_roster_withheld) push_commit(client, *commit, is_poll);
   } else if (is_poll) {
     send_watch_response(client, {});
   }
@@ -341,6 +341,18 @@ void WatchService::send_watch_response(ClientSession& client,
 }
 
 void WatchService::push_commit(ClientSession& client, const Commit& commit, bool is_poll_answer) {
+  const TimePoint now = context_.now;
+  const Duration rtt = client.link->get_statistics().smoothed_rtt;
+  if (client.unanswered_push_time <= client.get_receive_time()) client.unanswered_push_time = now;
+  client.is_roster_withheld = now > client.unanswered_push_time + 3 * kMaxPushInterval;
+  if (client.is_roster_withheld) {
+    // The client has most likely vanished, and is only asked to answer. That is repeated sooner by
+    // the round trip that it adds, and at the same times for all channels of a gateway.
+    send_watch_response(client, make_unsolicited_push());
+    const Duration interval = std::max(kMaxPushInterval - rtt, kMaxPushInterval / 2);
+    client.push_count = kEarlyPushCount + 1;
+    return schedule_push(client, now + interval - (now - client.establishment_time) % interval);
+  }
   membership::proto::Response response =
       describe_commit(commit, client.incarnation, client.roster_version);
   response.set_is_push(true);
@@ -348,10 +360,8 @@ void WatchService::push_commit(ClientSession& client, const Commit& commit, bool
   send_watch_response(client, std::move(response));
   ++context_.counters.pushed_roster_count;
 
-  const Duration rtt = client.link->get_statistics().smoothed_rtt;
   client.push_count = is_poll_answer ? 1 : std::min(client.push_count + 1, 8);
-  schedule_push(client,
-                context_.now + std::min(rtt + kPushMargin * client.push_count, kMaxPushInterval));
+  schedule_push(client, now + std::min(rtt + kPushMargin * client.push_count, kMaxPushInterval));
 }
 
 void WatchService::schedule_push(ClientSession& client, TimePoint time) {

@@ -387,6 +387,7 @@ void ReplicaConnections::handle_new_session(TimePoint now, size_t rank) {
   Connection& connection = connections_[rank];
   connection.state = State::kHealthy;
   connection.is_authorized = connection.has_watch = connection.has_refused_key = false;
+  connection.omits_token = connection.channel && is_watching_;
   connection.unanswered_poll_count = 0;
   if (now > majority_time_ + kMaxPollInterval) defer_handshakes(now);
   // The poll shares the datagram that completes the handshake.

@@ -147,13 +147,16 @@ bool LocatorPublisher::keep_saved_relay(TimePoint now, const membership::Member&
 
 // Without a relay, only the directory can see that the NAT has given this client a new address.
 bool LocatorPublisher::send_keepalive(TimePoint now) {
-  const bool had_relay = std::exchange(has_relay_, attachments_.has_relay());
+  // A muted member needs another second to give its relays up.
+  const bool is_muted = attachments_.is_idle(now) && !attachments_.is_dormant(now);
+  const bool had_relay = std::exchange(
+      has_relay_, attachments_.has_relay() && !(is_muted && attachments_.expects_relay_loss(now)));
   keepalive_time_ =
       has_relay_ ? kNever : std::min(keepalive_time_, now + attachments_.get_keepalive_interval());
   // The address may have changed before the relays' failure was detected. A responsive direct
   // session shows that by its own failure, and a new one is active after a round trip.
   if (had_relay && !has_relay_ && std::ranges::none_of(peers_.list_peers(), has_direct_path))
-    keepalive_time_ = now + kTiming.max_round_trip;
+    keepalive_time_ = now + (is_muted ? 0s : kTiming.max_round_trip);
   if (now < keepalive_time_) return false;
   keepalive_time_ = now + attachments_.get_keepalive_interval();
   const bool is_heard = std::ranges::any_of(peers_.list_peers(), [&](const Peer& peer) {

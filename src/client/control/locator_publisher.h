@@ -60,7 +60,7 @@ class LocatorPublisher {
   uint32_t expedited_version_ = 0;
   TimePoint publication_time_ = kNever;
   TimePoint introduction_time_ = kNever;
-  // As of the latest update.
+  // Whether a relay would have shown a new address, as of the latest update.
   bool has_relay_ = false;
   TimePoint keepalive_time_ = kNever;
   // The peers that have been unreachable since the last republish_address.

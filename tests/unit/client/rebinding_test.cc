@@ -1,5 +1,6 @@
 // A member's NAT changes its address while no relay is reachable.
 #include "membership/protocol.h"
+#include "tests/support/known_issue.h"
 #include "tests/unit/client/call_fixture.h"
 
 namespace listcast::client {
@@ -37,6 +38,28 @@ TEST_P(RebindingTest, MemberThatLosesItsRelaysAndItsAddressTogetherAppliesAChang
   remove_member(participants_[1]);
   run_for(2s);
   EXPECT_EQ(participants_[0].core.get_roster().members.size(), 2);
+}
+
+TEST_P(RebindingTest, KnownIssueMutedMemberThatLosesItsRelaysAndItsAddressAppliesAChangeLate) {
+  add_participants(2, 2);
+  start_call({});
+  Participant& muted = participants_[0];
+  for (Participant& participant : participants_)
+    participant.core.set_track_muted(now(), kAudio, true);
+  Duration max_delay{};
+  for (int phase = 0; phase < 6; ++phase) {
+    muted.is_cut_off_from_relays = false;
+    run_for(8s + phase * 200ms);
+    const uint64_t version = muted.roster_version;
+    muted.is_cut_off_from_relays = true;
+    rebind_nat(muted);
+    participants_[1].core.leave_source(now(), std::to_string(phase));
+    const TimePoint start_time = now();
+    while (muted.roster_version == version && now() < start_time + 5s) run_for(10ms);
+    max_delay = std::max(max_delay, now() - start_time);
+  }
+  EXPECT_LT(max_delay, 2600ms);
+  testing::expect_known_issue([&] { EXPECT_LE(max_delay, 2s); });
 }
 
 TEST_P(RebindingTest, PeerWithoutAFilterPassesTheAddressOnWithoutTheDirectory) {

@@ -62,6 +62,36 @@ TEST_F(WatchTest, MemberThatHasMovedOftenGetsAChangeAndItsAbandonedSessionsGetNo
   EXPECT_EQ(abandoned_datagram_count, 0);
 }
 
+TEST_F(WatchTest, VanishedMemberGetsNoRostersAndHasAChangeAsSoonAfterItsReturn) {
+  network.delay = 170ms;
+  start_cluster();
+  TestClient& alice = join("alice");
+  const TestClient& bob = join("bob");
+  run_for(1s);
+  membership::SourceFilter filter;
+  for (char letter = 'a'; letter < 'f'; ++letter) filter.identities.emplace_back(100, letter);
+  for (int phase = 0; phase < 8; ++phase) {
+    size_t byte_count = 0;
+    should_drop = [&](const Datagram& datagram) {
+      if (datagram.destination == bob.port->address) byte_count += datagram.bytes.size();
+      return datagram.destination == bob.port->address || datagram.source == bob.port->address;
+    };
+    for (int change = 0; change < 10; ++change) {
+      if (change == 5) byte_count = 0;
+      alice.core->set_source_filter(network.now, filter);
+      run_for(1s);
+    }
+    run_for(2s + phase * 100ms);
+    // A push from two replicas every 0.8 s would be 17 rosters.
+    EXPECT_LT(byte_count, 4 * alice.core->get_signed_roster().size());
+    should_drop = nullptr;
+    EXPECT_TRUE(wait_until(
+        [&] { return bob.core->get_roster().version == alice.core->get_roster().version; },
+        800ms + network.delay + 5ms));
+    run_for(1s);
+  }
+}
+
 TEST_F(WatchTest, ReplicaWithoutMajorityDoesNotStandInForASilentOne) {
   start_cluster();
   for (int iteration = 0; iteration < 5; ++iteration) {
