@@ -92,7 +92,8 @@ void WatchService::handle_poll(ClientSession& client, const membership::proto::R
   const Commit* commit = entry != nullptr ? entry->commit.get() : nullptr;
   if (commit != nullptr && client.roster_version == 0) observe_join(client, *commit->value);
   if (commit != nullptr && is_behind(client, commit->value->version())) {
-    if (is_poll || client.push_time == kNever || client.is_roster_withheld) push_commit(client, *commit, is_poll);
+    if (is_poll || client.push_time == kNever || client.is_roster_withheld)
+      push_commit(client, *commit, is_poll);
   } else if (is_poll) {
     send_watch_response(client, {});
   }
