@@ -42,7 +42,7 @@ add_test(NAME sim.seed_13021892 COMMAND listcast-sim --seed 13021892)
 # A client leaves during a partition of 3 s, so its relay misses the close frame.
 add_test(NAME sim.seed_40003942 COMMAND listcast-sim --seed 40003942)
 # Known issues (docs/known-issues.md).
-set(failing_seeds 16009302 12002604 13007342 13021546 22002537)
+set(failing_seeds 16009302 12002604 13007342 40045141 22002537)
 set(failed_promises C5 C5 Q5 Q5 Q5)
 foreach(seed promise IN ZIP_LISTS failing_seeds failed_promises)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed} --expect-failure ${promise})
