@@ -32,6 +32,10 @@ void SendQueue::push_record(TimePoint now, uint8_t type, Payload record,
   deadline = std::min(deadline, std::max(now, options.deadline));
 }
 
+bool SendQueue::has_many_priority_records() const {
+  return priority_.size() >= kMaxRetainedEntryCount / 8;
+}
+
 void SendQueue::push_repair(Fragment fragment, TimePoint deadline) {
   size_ += fragment.size;
   TimePoint& earliest_deadline = fragment.is_priority ? priority_deadline_ : bulk_deadline_;

@@ -34,6 +34,8 @@ class SendQueue {
     if (bulk_.empty() || bulk_[0].reliability == Reliability::kLatestValue) return kNever;
     return std::min(bulk_[0].expiry_time, bulk_[0].time + max_delay_);
   }
+  // Whether more of them wait than the audio of a call adds between two flushes.
+  bool has_many_priority_records() const;
   size_t get_record_count() const { return priority_.size() + bulk_.size(); }
   bool has_bulk_records() const { return !bulk_.empty(); }
   size_t get_size() const { return size_; }

@@ -56,6 +56,7 @@ class Session {
   bool is_window_closed() const { return is_window_closed_; }
   Duration get_queue_delay(TimePoint now) const { return queue_.get_delay(now); }
   bool has_queued_bulk_records() const { return queue_.has_bulk_records(); }
+  bool has_many_priority_records() const { return queue_.has_many_priority_records(); }
   // Replaces EndpointOptions::max_queue_delay for this session, also for the records that wait.
   void set_max_queue_delay(Duration delay) { queue_.set_max_delay(delay); }
   Duration get_max_queue_delay() const { return queue_.get_max_delay(); }

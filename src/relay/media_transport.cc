@@ -10,6 +10,10 @@ void send_drop_notice(TimePoint now, link::Session& session, uint8_t type, ByteV
       media->header.media_class == wire::MediaClass::kControl) {
     return;
   }
+  // A stall can expire all copies of an audio flood at once, and a notice takes more memory than
+  // the copy did.
+  if (media->header.media_class == wire::MediaClass::kAudio && session.has_many_priority_records())
+    return;
   wire::MediaHeaderBuffer buffer;
   session.send_record(
       now, type, {}, Payload(wire::encode_media_header(type, media->header, buffer)),

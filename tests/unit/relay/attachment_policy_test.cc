@@ -1,4 +1,5 @@
 // What limits the effect of one member on others: denial, rate limits and ticket expiry.
+#include "relay/media_transport.h"
 #include "tests/support/known_issue.h"
 #include "tests/unit/relay/overlay_fixture.h"
 
@@ -76,6 +77,20 @@ TEST_F(AttachmentPolicyTest, AudioAndControlAreLimitedWhateverTheFanOut) {
                 10);
     EXPECT_NEAR(receiver.dropped_sequences.size(),
                 media_class == wire::MediaClass::kAudio ? 900 : 0, 50);
+  }
+}
+
+TEST_F(AttachmentPolicyTest, NoticesOfExpiredAudioAreBoundedAndThoseOfVideoAreNot) {
+  for (const auto media_class : {wire::MediaClass::kAudio, wire::MediaClass::kVideo}) {
+    link::Session& session = *add_client(1).primary_session;
+    wire::MediaHeaderBuffer buffer;
+    const ByteView header =
+        wire::encode_media_header(wire::kDownlinkMediaRecord, {media_class}, buffer);
+    const Payload record(header, Bytes(160));
+    for (int index = 0; index < 1000; ++index)
+      send_drop_notice(network.now, session, wire::kDownlinkMediaRecord, record.get_bytes());
+    EXPECT_EQ(session.get_queue_size() / header.size(),
+              media_class == wire::MediaClass::kAudio ? 64 : 1000);
   }
 }
 
