@@ -199,7 +199,7 @@ Measurement count_unrequested_removals(const RunModel& model, const Expectation&
   const FinalCalls final_calls = index_final_calls(model);
   return count_over_members(
       model, expectation, [&](const Member& member, const Interval& window, Measurement& result) {
-        if (!member.member_id || model.is_join_forgotten(member)) return;
+        if (!member.member_id) return;
         const int64_t removal_ns = get_removal_time(model, final_calls, member);
         if (removal_ns == kNever || !window.contains(removal_ns) ||
             member.downtime_exemption.contains(removal_ns)) {

@@ -63,12 +63,6 @@ class RunModel {
   // something that the history or the scenario does not define.
   RunModel(const Scenario& scenario, const history::History& history);
 
-  // Whether the join had no answer for so long that the directory could not tell whether it had
-  // taken effect, and reported it as saved and removed (docs/limits.md).
-  bool is_join_forgotten(const Member& member) const {
-    return member.member_id == 0 &&
-           to_seconds(member.join_ack_ns - member.join_request_ns) > scenario_.purge_interval_s;
-  }
   const Scenario& get_scenario() const { return scenario_; }
   const history::History& get_history() const { return history_; }
   const FaultModel& get_faults() const { return faults_; }

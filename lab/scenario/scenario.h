@@ -183,8 +183,6 @@ struct Scenario {
   std::vector<Site> sites;
   std::vector<std::vector<double>> inter_site_one_way_delay_ms;  // [source][destination]
   std::vector<size_t> replica_sites;
-  // How long the directory remembers an ended call. No key sets it; the simulator shortens it.
-  double purge_interval_s = 600;
   std::vector<CallGroup> calls;
   std::vector<MediaProfile> media;
   HomeLinks home_links;

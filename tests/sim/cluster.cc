@@ -10,6 +10,8 @@ namespace {
 // The directory's first start needs every replica, so the first joins may be refused.
 constexpr SimTime kFirstJoinTime = -6500ms;
 constexpr SimTime kLastJoinTime = -5s;
+// The minimum, so that the long runs purge tombstones many times.
+constexpr Duration kPurgeInterval = 20s;
 
 cluster::GeneratedCluster generate_cluster(World& world, const Plan& plan,
                                            const FaultyNetwork& network) {
@@ -75,7 +77,7 @@ Cluster::Cluster(World& shared_world, const Plan& plan, DiskDefect defect)
     world.get_history().add_event(
         history::Node{node.name, history::NodeRole::kDirectory, replicas.size()});
     directory::ReplicaOptions options{config, generated.keys, node.name};
-    options.purge_interval = 1s * static_cast<int>(plan.scenario.purge_interval_s);
+    options.purge_interval = kPurgeInterval;
     replicas.emplace_back(world, network, node, topology->find_site(node.site).value_or(0),
                           std::move(options), defect);
     schedule_start(replicas.back(), World::kStartTime, World::kStartTime + 200ms);

@@ -141,8 +141,7 @@ class CallChecker {
                              .intersect({member.join_request_ns, time_ns});
       return fault.to - fault.from >= kMinExpiryNs;
     };
-    return member.leave_request_ns <= time_ns || model_.is_join_forgotten(member) ||
-           std::ranges::any_of(members_, is_replacement) ||
+    return member.leave_request_ns <= time_ns || std::ranges::any_of(members_, is_replacement) ||
            std::ranges::any_of(members_, is_late_predecessor) ||
            std::ranges::any_of(admin_operations_, is_admin_removal) ||
            std::ranges::any_of(model_.get_faults().get_spans(), may_cause_expiry);

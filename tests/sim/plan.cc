@@ -31,8 +31,6 @@ void draw_sites(World& world, size_t site_count, lab::Scenario& scenario) {
     }
   }
   const size_t replica_count = world.draw_chance(0.7) ? 3 : 5;
-  // The minimum, so that the long runs purge tombstones many times.
-  scenario.purge_interval_s = 20;
   for (size_t index = 0; index < replica_count; ++index) {
     scenario.replica_sites.push_back(index % site_count);
   }

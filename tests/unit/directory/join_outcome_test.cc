@@ -1,5 +1,6 @@
 // A request takes effect at most once and in order, and ends with a final outcome that is true.
 #include "link/format.h"
+#include "tests/support/known_issue.h"
 #include "tests/unit/directory/test_directory.h"
 
 namespace listcast::directory {
@@ -120,6 +121,22 @@ TEST_F(JoinOutcomeTest, JoinThatNeverArrivedTakesEffectAfterAnOutageAndRestarts)
   heal_network();
   EXPECT_EQ(wait_for_result(bob, bob.join_id, true).outcome, Outcome::kSaved);
   EXPECT_THAT(read_identities(0), ElementsAre("bob"));
+}
+
+// The directory cannot tell whether the join has taken effect in a call that it has purged since.
+TEST_F(JoinOutcomeTest, KnownIssueJoinWithoutAnAnswerForAPurgeIntervalIsReportedAsSavedAndRemoved) {
+  purge_interval = 20s;
+  start_cluster(3, 3, 1);
+  leave(join("alice"));
+  TestClient& bob = start_join(make_token("bob"));
+  run_for(15ms);
+  isolate_host(bob.port);
+  run_for(4 * purge_interval);
+  ASSERT_EQ(get_status(0).record_count, 0);
+  heal_network();
+  run_for(5s);
+  const bool is_saved = bob.find_result(bob.join_id).value().outcome == Outcome::kSaved;
+  testing::expect_known_issue([&] { EXPECT_EQ(is_saved, bob.core->is_member()); });
 }
 
 TEST_F(JoinOutcomeTest, CancelledJoinThatNeverArrivedIsRefused) {
