@@ -1,6 +1,6 @@
 # A gateway's host drops were blamed on its links
 
-The [run at full size](where-the-time-goes.md) counted 316 false blames, and nobody had traced them. Its summaries and each machine's `/proc/net/dev` were enough.
+The first [run at full size](where-the-time-goes.md) counted 316 false blames, and nobody had traced them. Its summaries and each machine's `/proc/net/dev` were enough.
 
 | Hops with a `loss` verdict and no drop that the lab saw, warmup included | Count | Machines | Their interface's outbound drops | Truth |
 |---|---|---|---|---|
@@ -20,3 +20,15 @@ in both directions, and blames itself. On several machines, the lab counts the i
 
 Seed 348 of `faulty_drains`, which an earlier build had failed, passed at the start of this work, and that build is unknown. 2,500 further seeds had no false blame.
 A run of 1,235 browsers on starved CPUs, with 60 pauses of random nodes and a site's loss, blamed no link that had not dropped.
+
+## At full size
+
+The second run had 62 machines whose interface dropped over 400 packets, against 77. 3 links of gateways were blamed instead of 339, and the lab counted 14 false blames instead of 316.
+
+| Hops | Evidence | Cause |
+|---|---|---|
+| 3 links from one gateway, during the initial joins | 2 of 7 to 59 datagrams each, while its interface dropped. The gateway had no verdict of its own then. | Still the wrong hop. Presumably a thin session's report of the drops came after the gaps had settled. |
+| 13 relays and gateways | `interface_send_overflow`, over 20 s after the interface's last drop | The drops were real, and the verdict late. Presumably an idle session shows its gaps only at a later keepalive. For gateways that is new, because they now match their idle relay sessions too. |
+| 1 gateway | `queue_overflow` while its machine had 33% steal | Probably right. The lab reads no such counter of a gateway. |
+
+4 links from two relays of one machine were also blamed, for 2 or 3 datagrams each, while its interface dropped. The lab accepts those, because it cannot tell where between two machines a datagram was lost.

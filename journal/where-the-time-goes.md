@@ -7,80 +7,80 @@ publishes an audio track, subscribes to the others and keeps a standby, but send
 
 ## The table: full size
 
-Commit `8b606ea1`. 199,188 browsers, 600 relays, 215 gateways and 20 directory nodes on 401 virtual machines with 1,966 cores. 500 calls had audio, and 50 more had video too.
+Commit `9603a608`. 199,188 browsers, 600 relays, 215 gateways and 20 directory nodes on 401 virtual machines with 1,944 cores. 500 calls had audio, and 50 more had video too.
+Figures in parentheses are of the previous run, of `8b606ea1` on other machines, so they are no paired comparison. [An eighth](#an-eighth-before-and-after) has one.
 
 | Phase | Elapsed, s: 50% of the machines | 90% | Last | Limit, s | How the limit is counted |
 |---|---|---|---|---|---|
-| Start of 835 nodes | 2.2 | 3.1 | 4.4 | 0.3 | A node's start in a running cluster, measured below |
-| 199,188 initial joins | 60 | 63 | 77 | 3.5 | 34 ms of CPU time per join, lab and tunnels included, on all cores. The lab paces them to 50 s. |
-| A burst of 8,497 joins in 5 s | 5.6 | 5.8 | 11.2 | 5.2 | The burst, and the link delay of a distant join |
-| Failover of 31,811 browsers | 4.9 | 6.8 | 11.4 | 2.3 | 0.375 s of detection, then a join's 12 ms of gateway time each, on the 200 idle cores of the region's 84 other gateways |
-| The site's 61 nodes return | 0.29 | 0.39 | 0.43 | 0.1 | One round trip to a majority of the replicas. Browsers return after 20 to 60 s, by design. |
+| Start of 835 nodes | 2.0 | 3.3 | 4.6 | 0.3 | A node's start in a running cluster, measured below |
+| 199,188 initial joins | 60 | 63 | 66 | 3.5 | The previous run's 34 ms of CPU time per join, lab and tunnels included, on all cores. The lab paces them to 58 s. |
+| A burst of 8,504 joins in 5 s | 5.4 | 5.7 | 6.7 | 5.2 | The burst, and the link delay of a distant join |
+| Failover of 32,571 browsers | 1.5 (4.9) | 2.5 (6.8) | 11.7 (11.4) | 0.42 | 0.375 s of detection, and a round trip to the standby |
+| The site's 61 nodes return | 0.35 | 0.41 | 0.63 | 0.1 | One round trip to a majority of the replicas. Browsers return after 20 to 60 s, by design. |
 | A fleet change, with 1,006 idle nodes on 26 other machines | Not measured | | 5.1 to 8.4 | 0.9 | 163 kB per node from five machines at 300 Mbit/s. The roles load it one after another. |
 
 | Single request, ms | Steady: median | Slowest 1% | After the loss: median | Slowest 1% | Link delay alone: median; p99 |
 |---|---|---|---|---|---|
-| A packet's added delay | 18 | 301 | 37 | 1,230 | 0 |
-| Join | 471 | 1,670 | 2,120 | 9,430 | 110; 296 |
-| First media | 609 | 1,380 | 2,080 | 9,670 | 161; 301 |
-| Membership change, after its author's acknowledgement | 0 | 65 | 0 | 554 | 0 |
-| Failover, until the next connection | | | 1,340 | 5,850 | 26; 46 |
-| The longest audio gap of a flow through the lost site | | | 1,890 | 7,020 | |
-| The same of another flow | 75 | 612 | 140 | 4,040 | |
+| A packet's added delay | 15 | 330 | 33 | 796 (1,230) | 0 |
+| Join | 401 | 1,210 | 931 (2,120) | 5,520 (9,430) | 110; 296 |
+| First media | 593 | 1,880 | 1,190 (2,080) | 5,210 (9,670) | 161; 301 |
+| Membership change, after its author's acknowledgement | 0 | 64 | 0 | 161 (554) | 0 |
+| Failover, until the next connection | | | 634 (1,340) | 1,700 (5,850) | 26; 46 |
+| The longest audio gap of a flow through the lost site | | | 893 (1,890) | 2,630 (7,020) | |
+| The same of another flow | 80 | 617 | 138 | 957 (4,040) | |
 
 | Share of the machines' time, % | User | Kernel and interrupts | Of these two: tunnels | Disk | Steal | Idle |
 |---|---|---|---|---|---|---|
-| Relays and gateways: initial joins | 9 | 19 | 11 | 0 | 12 | 60 |
-| Steady | 14 | 29 | 18 | 0 | 9 | 48 |
-| Burst | 16 | 30 | 18 | 0 | 9 | 46 |
-| The 5 s after the loss | 21 | 34 | 21 | 0 | 9 | 36 |
-| Return | 20 | 34 | 21 | 0 | 10 | 37 |
-| Directory: steady | 10 | 20 | 17 | 1.5 | 13 | 56 |
-| The 5 s after the loss | 17 | 36 | 31 | 0.7 | 11 | 36 |
-| Participants: steady | 13 | 34 | 30 | 0 | 10 | 43 |
-| The 5 s after the loss | 19 | 38 | 31 | 0 | 9 | 34 |
+| Relays and gateways: initial joins | 7 | 18 | 7 | 0 | 12 | 63 |
+| Steady | 11 | 28 | 14 | 0 | 11 | 51 |
+| Burst | 13 | 28 | 14 | 0 | 10 | 49 |
+| The 5 s after the loss | 19 | 32 | 18 | 0 | 9 | 40 |
+| Return | 16 | 31 | 17 | 0 | 9 | 45 |
+| Directory: steady | 8 | 21 | 11 | 1.9 | 8 | 61 |
+| The 5 s after the loss | 17 | 32 | 22 | 1.3 | 11 | 39 |
+| Participants: steady | 13 | 33 | 28 | 0 | 12 | 41 |
+| The 5 s after the loss | 18 | 36 | 29 | 0 | 12 | 35 |
 
 "Tunnels" is all busy time outside the run's processes. Idle time overstates the headroom: in the collapsed runs, no machine got beyond 85% busy, and steal took the rest.
 
 | Cores: user + kernel, and threads in the run queue | Steady | Burst | After the loss |
 |---|---|---|---|
-| Gateways | 118 + 56; 95 | 129 + 60; 113 | 166 + 73; 225 |
-| Relays | 15 + 20; 53 | 15 + 19; 54 | 20 + 27; 136 |
-| Directory | 2.7 + 1.6; 1.8 | 4.5 + 1.8; 2.9 | 7.0 + 2.9; 7.8 |
-| Monitor | 0.8 + 0.3; 0.4 | 0.8 + 0.3; 0.6 | 1.4 + 0.6; 9.9 |
-| The lab | 111 + 102; 201 | 124 + 109; 244 | 164 + 142; 347 |
+| Gateways | 114 + 59; 105 | 126 + 61; 124 | 166 + 63; 203 |
+| Relays | 16 + 20; 55 | 16 + 20; 60 | 21 + 22; 96 |
+| Directory | 2.3 + 1.4; 2.1 | 3.0 + 1.9; 3.4 | 4.7 + 2.2; 7.7 |
+| Monitor | 0.6 + 0.2; 0.9 | 0.6 + 0.3; 1.4 | 0.9 + 0.4; 3.2 |
+| The lab | 116 + 102; 210 | 129 + 109; 250 | 157 + 126; 324 |
 
 | Thousand datagrams per second | Steady | After the loss |
 |---|---|---|
-| Gateways to the directory; back | 47; 47 | 300; 100 |
-| Gateways to relays; back | 473; 611 | 747; 977 |
-| Between relays | 546 | 970 |
-| Between gateways, to keep direct paths open | 30 | 138 |
+| Gateways to the directory; back | 8; 7 (47; 47) | 36; 50 (300; 100) |
+| Gateways to relays; back | 457; 587 | 690; 833 |
+| Between relays | 529 | 852 |
+| Between gateways, to keep direct paths open | 28 | 79 |
 
 **What requests wait for.** In a simulation of five sites, where no work takes time, a join takes 241 ms at the median, of which 96 are the counted round trips. A packet's added delay is 4.8 ms, mostly the gateway's hold of up to 4 ms.
-The other 13 ms here are presumably tunnels and run queues; they were not measured per hop.
+The other 11 ms here are presumably tunnels and run queues; they were not measured per hop.
 
 **Why the last were last.** No last machine of these phases had much more work than the median one.
 
 | Phase | The last machine | Cause |
 |---|---|---|
-| Node start; return | 74% and 39% steal | A slower machine |
-| Initial joins; burst; failover | A participant machine with 62%, 56% and 53% steal | A slower machine |
-| Joins after the loss | 7% steal. It joined in the dead site, and then at a neighbor that was 68% busy. | The fault, and waiting for others |
+| Node start | A directory node with 2% steal | Presumably waiting for its peers |
+| Initial joins; joins after the loss; failover | A participant machine with 41%, 49% and 45% steal | A slower machine |
+| Burst | 3% steal, and a distant gateway with 21% | A slower machine, and the link delay |
+| Return | 32% steal | A slower machine |
 
-The median failover is not a tail: the neighbors were about 65% busy, and up to 78%, and 32,990 browsers also left a running gateway in those 5 s. One machine, with 43% steal, had joins that never ended.
+The median failover is 0.63 s, against 0.45 s in simulated time. 15,022 browsers also left a running gateway in those 5 s (32,990).
 
 ## What stands in the way
 
 | Goal | Obstacle | Measurement |
 |---|---|---|
-| Failover within 1 s | The standby is in the same site, so a site's loss needs new handshakes for every browser at once. The neighbors need spare cores for them, or the standby must be in another site. | 380 core-seconds, against 200 idle cores |
-| The directory's rate rises by at most half | Each resumed member opens three sessions at once. To fit, they would have to be spread over about 6 s, in which a kick or a mute would not reach it. One session per gateway and replica would remove the handshakes, also from joins; it was not built. | 67,000 to 420,000 datagrams per second |
-| A cheaper muted browser | 20 of its 30 packets per second are the keepalives that the failover's 375 ms rest on. It is a fifteenth of a browser with media, so it was left. | 0.8 ms of gateway time per second |
-| Recovery from overload | Peers send a silent member the whole roster every 0.8 s, through three relays, and the directory does too. Sending less would add a round trip to the 2 s after a partition, so it was left. | Simulated: when 30% of 250 muted browsers vanish during churn, the gateways send relays 12 Mbit/s instead of 0.4 |
-| No false blame | Not traced. Of the 648 hops with a verdict of loss, 349 were links of gateways. The lab cannot see what the real network drops on the way to a relay, so some may be right. | 316 |
-
-The monitor also [did not answer during the outage](bug-monitor-scans-all-browsers.md).
+| Every browser is heard again within 3 s | The slowest ones noticed the loss late, on machines that their hosts had slowed. Whether the page's [damping of moves](move-storms.md) added to that was not traced. | Simulated with 1,500 browsers, the worst gap is 0.65 s. Here it was 3.8 s, and a muted browser needed 11.7 s. |
+| The directory's rate rises by at most half | [Shared sessions](shared-directory-sessions.md) removed the handshakes, but each resumed member still registers at its replicas at once. | 66,000 to 125,000 requests per second, and 18,500 to 45,100 datagrams (67,000 to 420,000). The site's return brings 50,700. |
+| A cheaper muted browser | 20 of its 30 packets per second are the keepalives that the failover's 375 ms rest on. It is a fifteenth of a browser with media, so it was left. | 0.9 ms of gateway time per second |
+| 99.9% delivery | The tunnels. All 12 downlinks of the call that missed the most packets lost 1 to 2% between two machines with little steal; its full video needs 200 Mbit/s. Presumably the gateway then withheld video; one flow had none. | 97.7% before the loss |
+| No false blame | [See there](bug-gateway-host-drops.md#at-full-size). | 3 links and 14 nodes, against 339 and 95 by the same count |
 
 ## The runs that led there
 
@@ -93,9 +93,9 @@ under 10,000. Each browser also has two WebSockets, and a process here may have 
 | 2. Do machines of 4 to 6 cores carry 1,300 browsers each, when the tunnels have more peers? | 74 machines, a fifth of the target | **No: the system collapsed in the first join burst.** |
 | 3. Does a change of the fleet reach 1,000 nodes within 10 s? Do a cold start and a restore lose nothing when machines lose power? | 26 machines | [Yes](../docs/scale.md#fleet-changes-and-power-loss). |
 | 4. Does a fifth survive with [fewer pushes](bug-abandoned-watchers.md) and damped moves? | 85 machines, 336 cores | It survived the bursts, and **collapsed 20 s after the site's loss**. |
-| 5. Does the full size survive, with [fewer heartbeats](quiet-heartbeats.md) and 17% more cores per browser? | 401 machines | Yes, as above. Which of the two changes decided it is unknown. |
+| 5. Does the full size survive, with [fewer heartbeats](quiet-heartbeats.md) and 17% more cores per browser? | 401 machines | Yes, with a median audio gap of 1.9 s. Which of the two changes decided it is unknown. |
 | 6. With a real interface queue that overflows, is [the gateway blamed](bug-gateway-host-drops.md) instead of its links? Do [standbys in a near site](standby-in-another-site.md) and shared directory sessions hold with 25,000 browsers, beside the earlier code on the same machines? One machine has no such queue, and holds under 10,000. | 54 machines, an eighth of the target | [Mostly](#an-eighth-before-and-after). Too few queues overflowed to decide the first part. |
-| 7. Does the release keep P1, P3, P4 and P7 at the target's size, and does its monitor answer there? An eighth has a sixth of the relays, and too few overflowing machines. | 401 machines. The eighth's were up to 70% busy at the loss, so only the directory and the monitor get fewer cores. | Open |
+| 7. Does the release keep P1, P3, P4 and P7 at the target's size, and does its monitor answer there? An eighth has a sixth of the relays, and too few overflowing machines. | 401 machines. The eighth's were up to 70% busy at the loss, so only the directory and the monitor get fewer cores. | [As above](#the-table-full-size): P1, P3 and P4 held, and the monitor answered in every 2 s. P7 was nearly kept. |
 
 ### An eighth, before and after
 
@@ -132,7 +132,7 @@ Run 2, of commit `062c5ce9`, had 39,800 browsers, 120 relays and 40 gateways in 
 3. The directory kept pushing rosters to the sessions that the moves had abandoned, which filled its machines' tunnels. In run 4 they sent 20 Mbit/s before the burst.
 4. Joins then timed out, and each was repeated at the next gateway, with new handshakes.
 
-The checker also counted 37 reordered packets and 123,971 unreported gaps, and 76,221 gaps in run 4. Both had causes in the product, and the run at full size had none.
+The checker also counted 37 reordered packets and 123,971 unreported gaps, and 76,221 gaps in run 4. Both had causes in the product, and the runs at full size had none.
 
 One machine shows it too: with 1,235 browsers on three shared CPUs, the lab's proxy fell behind during the initial joins, and its traffic stayed at 100,000 to 170,000 datagrams per second for a minute, against 35,000 in a healthy run.
 A capture showed no single source: feedback, handshakes, and above all large records to relays, presumably rosters.
