@@ -58,7 +58,7 @@ std::optional<MemberNotice> decode_member_notice(const std::vector<cluster::Secr
   MemberNotice notice{
       header.slot,
       header.call,
-      WallTime(1s * header.expiry_s),
+      WallTime(1s * uint32_t{header.expiry_s}),
       std::vector<MemberId>(header.member_count),
       {body.begin() + static_cast<ptrdiff_t>(list_size), body.end() - crypto::kTagSize},
       header.is_only_for_gateways != 0};

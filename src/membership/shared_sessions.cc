@@ -125,7 +125,7 @@ void SharedSessions::handle_record(TimePoint now, link::Session& session, uint8_
   node.clock_ms = header.time_ms;
   node.is_accepted = header.type != RecordType::kClose || header.channel != 0;
   if (!*node.is_accepted) return detach_channels(now, node);
-  const auto entry = node.channels.find(header.channel);
+  const auto entry = node.channels.find(uint32_t{header.channel});
   if (entry == node.channels.end()) {
     // The node has missed the end of this channel.
     if (header.type == RecordType::kMessage)
