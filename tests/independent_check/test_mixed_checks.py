@@ -126,6 +126,19 @@ def test_additional_event_fails(event, expected_failure):
     assert any(name.startswith(expected_failure) for name in failures)
 
 
+@pytest.mark.parametrize("return_time, expected_failures",
+                         [(23, []), (29, ["P2 rosters never revert"])])
+def test_member_returns_to_a_rebuilt_roster(return_time, expected_failures):
+    events = [make_event(21, "fault", node=f"site-0-gateway-{index}", action="drain")
+              for index in (0, 1)]
+    events += [make_poll(24, {"kind": "unreachable", "hop": {
+        "type": "gateway", "gateway": event["node"]}}) for event in events]
+    events += [make_event(22, "removed", "lk-0", sender="web-0"),
+               make_event(23, "reconnected", "lk-0"),
+               make_event(return_time, "added", "lk-0", sender="web-0")]
+    assert list_failures(make_recording() + events) == expected_failures
+
+
 def test_every_check_has_a_planted_violation():
     prefixes = tuple(case[-1] for case in MISSING_EVENTS + ADDITIONAL_EVENTS)
     assert all(check.name.startswith(prefixes) for check in check_recording(make_recording()))

@@ -377,6 +377,19 @@ def raise_directory_load(builder):
     keep_directory_load(builder, peak_request_count=121)
 
 
+@expect_failures()
+def refuse_unsolicited_datagrams(builder):
+    builder.scenario["home_links"]["classes"][0].update(
+        down_mbps=100, nat_filtering="address_and_port_dependent")
+    builder.add_drops({**UPLINK, "kind": "downlink", "participant": 1})
+
+
+@expect_failures("P6 lossy hop is named in 15 s")
+def lose_packet_behind_nat(builder):
+    refuse_unsolicited_datagrams(builder)
+    builder.lost.add(500)
+
+
 def use_webrtc(builder):
     for name in ("g0", "g1"):
         builder.add_event("node", name=name, role="gateway", site=0)

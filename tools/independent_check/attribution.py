@@ -117,17 +117,20 @@ def is_member(history: History, participant: int, start: float, end: float) -> b
                and end <= each.get_last_time() for each in history.incarnations.values())
 
 
-def has_nat_drops(history: History, timeline: Timeline, participant: int) -> bool:
-    """A downlink's counts include what its NAT refuses: datagrams to the ports of earlier
-    incarnations, and unsolicited ones, which are all the drops of a link that no call fills."""
+def has_only_nat_drops(history: History, timeline: Timeline, flows: list[Flow],
+                       participant: int) -> bool:
+    """A downlink's counts include the unsolicited datagrams that its NAT refuses. They are all its
+    drops if no call can fill the link, and every expected packet has reached the participant."""
     link = history.get_home_link(participant)
-    return sum(each.participant == participant for each in history.incarnations.values()) > 1 or (
-        link.get("nat_filtering") == "address_and_port_dependent"
-        and link["down_mbps"] >= UNFILLED_LINK_MBPS and "participants_per_link" not in link
-        and not timeline.get_faults("link_rate"))
+    return (link.get("nat_filtering") == "address_and_port_dependent"
+            and link["down_mbps"] >= UNFILLED_LINK_MBPS and not link["loss_percent"]
+            and "participants_per_link" not in link and not timeline.get_faults("link_rate")
+            and not any(np.isnan(delivery_times).any()
+                        for flow in flows if flow.receiver.participant == participant
+                        for _, delivery_times in flow.iterate_expected_packets([])))
 
 
-def check_lossy_hops(history: History, timeline: Timeline) -> Check:
+def check_lossy_hops(history: History, timeline: Timeline, flows: list[Flow]) -> Check:
     """Starts from the emulator's drop counts."""
     check = Check("P6 lossy hop is named in 15 s")
     verdicts = group_by_hop(history.events["verdict"])
@@ -139,8 +142,11 @@ def check_lossy_hops(history: History, timeline: Timeline) -> Check:
         # The drops of a home link without random loss are those of its queue or policer.
         is_congested = (hop[0] in HOME_LINK_KINDS and hop not in faulted
                         and history.get_home_link(hop[1])["loss_percent"] <= 100 * LOSS_THRESHOLD)
-        if is_congested and hop[0] == "downlink" and has_nat_drops(history, timeline, hop[1]):
-            continue
+        if is_congested and hop[0] == "downlink":
+            if sum(each.participant == hop[1] for each in history.incarnations.values()) > 1:
+                continue  # Its counts include datagrams to the ports of earlier incarnations.
+            if has_only_nat_drops(history, timeline, flows, hop[1]):
+                continue
         starts, packets, drops = (np.array([sample[key] for sample in samples])
                                   for key in ("from_ns", "packet_count", "dropped_count"))
         starts = starts / 1e9

@@ -41,7 +41,7 @@ def check_history(history: History) -> list[Check]:
         *delivery.check_delivery_ratio(history, timeline, flows),
         load.check_directory_load(history, timeline),
         load.check_uplink_load(history, timeline),
-        attribution.check_lossy_hops(history, timeline),
+        attribution.check_lossy_hops(history, timeline, flows),
         attribution.check_lossy_paths(history, timeline, flows),
         attribution.check_blame(history, timeline, flows),
     ], key=lambda check: check.name)

@@ -38,11 +38,14 @@ def list_guest_events(recording: Recording, event_type: str) -> list[Json]:
     return [event for event in recording.list_events(event_type) if "guest" in event["member"]]
 
 
-def is_rebuilding(recording: Recording, member: str, time: float) -> bool:
+def is_rebuilding(recording: Recording, removal: Json) -> bool:
     """A LiveKit client whose resumption meets a second failed gateway starts a new connection, and
-    empties its own roster meanwhile."""
+    empties its own roster meanwhile. The removed member has to return to it."""
+    member, sender, time = removal["member"], removal["sender"], removal["time"]
     each = recording.find_round(time)
+    has_returned = recording.find_time("added", member, time, sender=sender) < time + RECONNECTION_S
     return (uses_livekit(member) and sum("gateway" in fault["node"] for fault in each.faults) > 1
+            and has_returned
             and bool(recording.select_period("reconnected", member, time, time + RECONNECTION_S)))
 
 
@@ -68,7 +71,7 @@ def check_changes(recording: Recording) -> list[Check]:
         stable.add_case(not recording.list_events("disconnected", member),
                         f"{recording.list_events('disconnected', member)}")
         removed = [event["sender"] for event in recording.list_events("removed", member)
-                   if not is_rebuilding(recording, member, event["time"])]
+                   if not is_rebuilding(recording, event)]
         for sender in {*removed, *VISIBLE_MEMBERS}:
             stable.add_case(removed.count(sender) <= (sender not in MEMBER_SITES),
                             f"{member} saw {sender} leave {removed.count(sender)} times")
