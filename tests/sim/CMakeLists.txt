@@ -99,6 +99,8 @@ endforeach()
 foreach(seed 406275 1010589 2007771)
   add_test(NAME sim.gateways.seed_${seed} COMMAND listcast-sim --gateways --seed ${seed})
 endforeach()
+# A gateway has a direct session to itself, and closes it in answer to its own datagram.
+add_test(NAME sim.gateways.seed_6003101 COMMAND listcast-sim --gateways --seed 6003101)
 add_test(NAME sim.gateways.batch COMMAND listcast-sim --gateways --count 200)
 foreach(profile drains faulty_drains)
   add_test(NAME sim.gateways.${profile} COMMAND listcast-sim --gateways --profile ${profile} --count 30)

@@ -99,7 +99,13 @@ void SimulatedPlatform::set_host_address(Process& process, uint32_t ipv4) {
 
 void SimulatedPlatform::send_datagram(size_t host, uint16_t port, const SocketAddress& destination,
                                       ByteView bytes) {
-  route_datagram(SocketAddress::from_ipv4(host_addresses_[host], port), destination, bytes);
+  const SocketAddress source = SocketAddress::from_ipv4(host_addresses_[host], port);
+  if (destination.get_ipv4() != source.get_ipv4())
+    return route_datagram(source, destination, bytes);
+  // A real socket never delivers a datagram inside the call that sends it.
+  world_.schedule_after(0s, [this, source, destination, copy = Bytes(bytes.begin(), bytes.end())] {
+    route_datagram(source, destination, copy);
+  });
 }
 
 void SimulatedPlatform::route_datagram(const SocketAddress& source,
