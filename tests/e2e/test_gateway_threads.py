@@ -84,7 +84,6 @@ def test_datagrams_and_tcp_connections_reach_their_thread(
     if has_steering and not can_use_ebpf():
         pytest.skip("steering needs CAP_BPF, and a kernel with the bpf system call")
     cluster = start_cluster(make_cluster, **environment)
-    assert ("without eBPF" not in cluster.get_log_file(FIRST).read_text()) == has_steering
     address = parse_address(cluster.read_nodes()[FIRST]["media_address"])
     with contextlib.ExitStack() as stack:
         senders = []
@@ -107,3 +106,5 @@ def test_datagrams_and_tcp_connections_reach_their_thread(
     assert read_metric(cluster, 'dropped_packets_total{reason="invalid_stun"}') == 0
     # With steering, only the first check of a source can reach another thread.
     assert (read_metric(cluster, "transferred_packets_total") <= len(senders)) == has_steering
+    # Another thread writes the log, so it can lag behind the start.
+    assert ("without eBPF" not in cluster.get_log_file(FIRST).read_text()) == has_steering

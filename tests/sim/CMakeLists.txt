@@ -26,7 +26,7 @@ foreach(seed 5388 11384 6018690 6022103 6031515 6032252 11030421)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})
 endforeach()
 # Excess traffic, video gaps, late loss and a second move have failed these seeds.
-foreach(seed 6008352 6013214 6030894 7005576 7023803 7031182 7060523 7096146)
+foreach(seed 13021546 6008352 6013214 6030894 7005576 7023803 7031182 7060523 7096146)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})
 endforeach()
 # A reordered datagram is reported as missing together with those of an old partition.
@@ -40,8 +40,8 @@ add_test(NAME sim.seed_13021892 COMMAND listcast-sim --seed 13021892)
 # A client leaves during a partition of 3 s, so its relay misses the close frame.
 add_test(NAME sim.seed_40003942 COMMAND listcast-sim --seed 40003942)
 # Known issues (docs/known-issues.md).
-set(failing_seeds 16009302 12002604 13007342 40045141 22002537 40093414)
-set(failed_promises C5 C5 Q5 Q5 Q5 P1)
+set(failing_seeds 16009302 12002604 13007342 40045141 22002537 40093414 60016166 60003282)
+set(failed_promises C5 C5 Q5 Q5 Q5 P1 P5 site)
 foreach(seed promise IN ZIP_LISTS failing_seeds failed_promises)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed} --expect-failure ${promise})
 endforeach()

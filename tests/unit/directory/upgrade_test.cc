@@ -103,6 +103,24 @@ TEST_P(ReleaseTest, UpgradeWithoutARebootFencesEveryEarlierFile) {
   check_only_new_call_exists();
 }
 
+TEST_P(ReleaseTest, UnchangedFileFromBeforeTheUpgradeLosesNoLaterJoin) {
+  start_cluster();
+  const std::vector<StoredState> disks = copy_disks_of_release(GetParam());
+  for (size_t node = 0; node < nodes.size(); ++node)
+    restore_disk(node, {disks[node].entries, true});
+  run_for(1s);
+  save_join("new");
+  cut_power(1);
+  restore_disk(0, disks[0]);
+  start_node(1);
+  // Only release 0.3.0 stored no lineage, by which the peers recognize an old file.
+  if (GetParam() == 3) {
+    check_timelines_differ(0, {0});
+    restore_disk(0, {});
+  }
+  check_only_new_call_exists();
+}
+
 TEST_P(ReleaseTest, MostlyEmptyDisksStop) {
   start_cluster();
   save_calls();
