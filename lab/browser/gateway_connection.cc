@@ -193,7 +193,11 @@ void GatewayConnection::send_offer() {
       section_tracks_.emplace_back();
     }
     // A late answer may have restarted the receiver of the section's previous track.
-    if (!section_tracks_[index]) media.stop_receiver(PeerConnection::get_receive_mid(index));
+    // Only another answer starts it again, also if the section gets the same track.
+    if (!section_tracks_[index]) {
+      media.stop_receiver(PeerConnection::get_receive_mid(index));
+      offered_subscriptions_ = nullptr;
+    }
     section_tracks_[index] = track;
     subscriptions.push_back({{"mid", PeerConnection::get_receive_mid(index)},
                              {"member_id", track.member_id},

@@ -101,6 +101,11 @@ foreach(seed 406275 1010589 2007771)
 endforeach()
 # A gateway has a direct session to itself, and closes it in answer to its own datagram.
 add_test(NAME sim.gateways.seed_6003101 COMMAND listcast-sim --gateways --seed 6003101)
+# A browser stops a receiver, and subscribes to its track again before the pending answer.
+add_test(NAME sim.gateways.seed_6005210 COMMAND listcast-sim --gateways --seed 6005210)
+# A known issue (docs/known-issues.md).
+add_test(NAME sim.gateways.seed_6010847
+  COMMAND listcast-sim --gateways --seed 6010847 --expect-failure P5)
 add_test(NAME sim.gateways.batch COMMAND listcast-sim --gateways --count 200)
 foreach(profile drains faulty_drains)
   add_test(NAME sim.gateways.${profile} COMMAND listcast-sim --gateways --profile ${profile} --count 30)
