@@ -100,9 +100,13 @@ void SimulatedPlatform::set_host_address(Process& process, uint32_t ipv4) {
 void SimulatedPlatform::send_datagram(size_t host, uint16_t port, const SocketAddress& destination,
                                       ByteView bytes) {
   const SocketAddress source = SocketAddress::from_ipv4(host_addresses_[host], port);
-  if (destination.get_ipv4() != source.get_ipv4())
-    return route_datagram(source, destination, bytes);
-  // A real socket never delivers a datagram inside the call that sends it.
+  if (destination.get_ipv4() != source.get_ipv4() && !is_sending_) {
+    is_sending_ = true;
+    route_datagram(source, destination, bytes);
+    is_sending_ = false;
+    return;
+  }
+  // A real socket never delivers a datagram, or its answer, inside the call that sends it.
   world_.schedule_after(0s, [this, source, destination, copy = Bytes(bytes.begin(), bytes.end())] {
     route_datagram(source, destination, copy);
   });

@@ -56,6 +56,8 @@ class SimulatedPlatform final : public lab::Platform, public Network {
   std::vector<uint32_t> host_addresses_;
   uint16_t next_ephemeral_port_ = 32768;
   std::map<std::string, WebSocketServer*> websocket_servers_;
+  // Whether a process is inside send_datagram.
+  bool is_sending_ = false;
   uint64_t traffic_hash_ = 0;
 };
 
