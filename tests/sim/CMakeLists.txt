@@ -99,7 +99,7 @@ endforeach()
 foreach(seed 406275 1010589 2007771)
   add_test(NAME sim.gateways.seed_${seed} COMMAND listcast-sim --gateways --seed ${seed})
 endforeach()
-# A gateway has a direct session to itself, and closes it in answer to its own datagram.
+# A gateway answers a direct session's datagram at once with a close frame.
 add_test(NAME sim.gateways.seed_6003101 COMMAND listcast-sim --gateways --seed 6003101)
 # A browser stops a receiver, and subscribes to its track again before the pending answer.
 add_test(NAME sim.gateways.seed_6005210 COMMAND listcast-sim --gateways --seed 6005210)
