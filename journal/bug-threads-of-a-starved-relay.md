@@ -27,3 +27,10 @@ With the first change only, six runs had a p99 of 247 to 444 ms. Three on a quie
 
 **What remains.** The split comes 30 to 50 ms after the first packet, and the first thread's socket then holds that much of all traffic. That thread alone reads and passes it on, into fresh memory, and those packets are over 1% of two seconds.
 Leaving a thread's sleep out of the span would gain 15 ms, but would also split threads for every burst of keyframes. Starting threads when members attach would cost idle relays their wakeups. Neither was built.
+
+## Result
+
+At `9603a608`, on a quiet host, six runs of the jump had a p99 of 55 to 175 ms and lost at most 0.14%. Release 0.5.0 had 294 to 440 ms, and lost 24 to 36%. Sixteen earlier runs, with and without the arenas and the padding, were void: that host withheld so much CPU time
+that every variant lost 32 to 70%.
+
+The arenas probably cost memory. After the reference workload's failure, the largest relay has 117 to 133 MiB. It had 102 to 115 before all these changes, on another day, and 0.5.0 has 162 to 178.

@@ -50,3 +50,16 @@ A call moves whole. In seed 14 one relay kept six large calls at 99%, none of wh
 With three relays and 33 calls, where the two that remain need about 99% each, three seeds had gaps of 444, 504 and 1,777 ms.
 
 Evacuation is no slower: 24 generated scenarios with a CPU cap had worst gaps of 133 to 800 ms, against 325 to 800 before.
+
+## On real processes
+
+The host's speed sets the utilization, so the same 1,494 participants kept the six relays 80 to 95% busy.
+
+| Commit | Utilization before the failure | Worst gap of a video, ms |
+|---|---|---|
+| `9603a608`, seeds 1 to 3 | 83, 81, 80% | 479, 375, 444 |
+| A build shortly before, with 1,343 participants | 62 to 64% | 192 to 215 |
+| An earlier one, seed 1 | 95% | 890 |
+| The same | 85% | 1,356, beginning 8 s after the failure; 3.4% of the packets were shed. It was not traced. |
+
+An independent tester's simulated run had a gap of 3.7 s, when joins raised three remaining relays from 92 to about 97%.

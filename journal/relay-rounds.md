@@ -70,3 +70,8 @@ IPsec-MB's SSE and AVX code multiplies less than its AVX2 code, and might have b
 - Wakeups of lightly loaded relays looked like a lever. A third fewer rounds gain nothing, and a third more gain 1 to 2%.
 - The HTTP and main threads were 4.8% of one profile. That run was overloaded, and most of it was the JSON of its degraded flows.
 - Six rounds cost 7% more than four, although they save another 4% of the sends. That step was not traced.
+
+## Result
+
+At `9603a608`, with these changes and [fewer threads](bug-threads-of-a-starved-relay.md), the reference workload had 294, 309 and 317 participants per core, against 235, 257 and 260 with 0.5.0: 1.20 times, from 1.10. The levers above explain about half of that step.
+The threads' share was not measured by itself, and the earlier ratio is from another day.
