@@ -274,3 +274,46 @@ a text that was lost or unanswered, a frame after a leave, a late roster, or a j
 | An idle client may send 170 datagrams in 100 s (0.2.0: 100; 0.3.0: 300). | Accepted: it sends 157, and P2's keepalive alone needs 91. |
 | Audio may be 40 ms late at 1% loss. | Accepted: [link-cost.md](link-cost.md) has both costs, although for two changes together. |
 | A client without relays may send 350 datagrams per minute (0.2.0: 130). | Not accepted: neither side's cost has been measured. |
+
+## Release 0.6.0
+
+The checker knew no gateway, and no client but the SDK and one page. It got gateways, six families with WebRTC participants, and a recorder of one call with the SDK, the browser client,
+`livekit-client` and `rtc-node`. [promises-0.6.0.md](promises-0.6.0.md) is the list that it was checked against, and [the results](../docs/independent-check.md#results) are those of the final code.
+The first round ran at a load average of 30 to 150: 25 of its 26 lab runs on real processes were invalid, so timing findings come from simulated time.
+
+| Finding | State |
+|---|---|
+| A lossy message reached a browser twice, at its old and its new gateway. | Fixed in d3c30261 |
+| A LiveKit client that resumed within a second of a change saw the metadata go back. | Fixed in 52acf55b. A rebuilt connection still does. |
+| `rtc-node` stayed silent after the backend's unmute, and has no method to unmute itself. | Fixed |
+| Each resumption of `rtc-node` reported a silent member as left and joined. | Fixed |
+| After one resumption, `rtc-node` received but was not heard for 50 s. 24 kills in the middle of a negotiation did not reproduce it. | Its author fixed a cause. Not seen in 40 later rounds. |
+| `rtc-node` stayed listed after `disconnect`. A TCP tap showed that the SDK sometimes sends no leave. | Open |
+| After its site's loss, `livekit-client` left and needed 17 s to join again. | Open; seen once |
+| A plain drain lost up to 63 video packets per flow, or 2 audio packets beside a roster change. | Fixed in 407e198f. Single flows have lost 2 and 14 packets since. |
+| A standby stayed in a distant site after its gateway had returned, so a failure cost 1.1 to 1.6 s. | Fixed in 407e198f |
+| A pause of either gateway during a handover stopped media for 1.1 to 2.8 s. | Open |
+| Browsers moved when the directory lost its majority, and lost up to 114 video packets. | Open; at most 9 packets after 407e198f |
+| A page without media applied a change after 2.7 s when its gateway no longer heard it. | Open |
+| A relay failed in a nearly full site: 13 of 14 simulated runs, with the others at 78 to 97%, had gaps of at most 627 ms. In one, later joins led to 3.7 s. | Open |
+
+These passed at the first attempt (measured, one run each): eight registrations beside a killed directory node, three stages of a key rotation and the replacement of every directory node under browsers, a restore that a kill
+interrupted, 25 rounds of reboots of most or all directory nodes under churn, and disk snapshots on all of them, which stopped the 14 shards that had witnesses.
+
+Wrong guesses, all in the checker. A kicked guest's video seemed to reach `rtc-node` 50 s later: the SDK had reused the decoder for another track. A leave seemed to apply after 2.06 s: the call had ended, and its member id was in use again.
+Four downlinks seemed to lose over 1% without a verdict: each had a filtering NAT, and no flow had lost a packet. The first exemption for that covered most fast downlinks, and a reviewer had it narrowed. The final lab runs were then restarted.
+Of the nine that had finished, a late one had lost 5,347 packets within 0.4 s, and a valid one 2 packets in a drain.
+
+### Changed tests since 4be16b96
+
+| Change | As strict? |
+|---|---|
+| A data test killed the sender's relay twice, and no longer the receiver's. | No. Restored in 85e8145a. |
+| The checks of P1 accepted a join that was reported as saved and removed after a purge. | No. Restored in 575d4585; the seed is an expected failure. |
+| This checker exempts the drops of a fast downlink behind a filtering NAT, if no packet to its participant is lost. | No, slightly: it would miss loss that is wholly repaired there. |
+| This checker accepts a verdict on a relay or gateway that was starved of CPU and counted drops. | No, slightly; `lab/check` has that rule for relays. |
+| The lab's browser starts a new connection with a keyframe at once. | An easier workload, but that of a real page. The limits are unchanged. |
+| The test of the request rate after resumptions has 1,000 members on gateways instead of 60 with their own sessions. | Yes, for about 140 watches per session |
+| A gateway's ports are compared with the idle count instead of 0. | Yes |
+| Six tests restore disks without a witness, and one gives an old file another lineage. | Yes: they keep the old cases reachable. |
+| Three expected failures have other seeds; the hold policy's tick follows its design; a simulated process gets its own datagrams after the send. | Yes |
