@@ -162,10 +162,22 @@ Chromium behind the impairing proxy of the [comparison with Janus](../docs/gatew
 | An uplink that falls to 0.6 Mbit/s, with mono audio | 9 / 6 | | 86 / 86 | 113 / 114 | 0.22 / 0.26 |
 | A blackout of 250 ms | 3 | 1.5 / 1.5 | 25 / 24 | 37 / 39 | 0.67 / 0.62 |
 
-**The bold means exceed 5 ms, and are unresolved.** Their ranges overlap, and the proxy's timers were 2 to 9 ms late at p99. The case with 10% loss also looked worse after three runs (0.03 against 0.18% concealed), and no longer after seven.
+**The bold means exceed 5 ms.** Their ranges overlap, and the proxy's timers were 2 to 9 ms late at p99. The case with 10% loss also looked worse after three runs (0.03 against 0.18% concealed), and no longer after seven.
 
 On the limited uplink, the frames' delay at p99 was 190 to 600 ms against 100 to 150. I suspected the feedback interval, wrongly. That page captures two channels without echo cancellation, which the client now sends as stereo: 141 instead of
 77 kbit/s. With `stereo: false` it is 94 to 119 ms, and 212 once.
+
+The four bold cases again, 0.5.0 / `9603a608`, side by side on six CPUs of a lightly loaded machine. Means of three runs; the proxy's timers were 2 to 6 ms late at p99.
+
+| Case | Freezes per minute | Video jitter buffer, ms | Audio jitter buffer, ms | Concealed audio, % | A frame's added delay, median, ms |
+|---|---|---|---|---|---|
+| Clean | 0 / 0 | 20 / 20 | 31 / 33 | 0 / 0 | 7.3 / 4.8 |
+| 1% loss | 0 / 0 | 43 / 40 | 45 / 37 | 0 / 0.02 | 7.4 / 4.9 |
+| Wi-Fi at the receiver | 2 / 1 | 70 / 65 | 53 / 54 | 0.05 / 0.09 | 18.1 / 16.8 |
+| Wi-Fi at both ends | 1 / 1 | 72 / **95** | 81 / **86** | 0.16 / 0.25 | 31.1 / 29.8 |
+
+Three differences did not recur. **With Wi-Fi at both ends, the video buffer was higher in both series**: 69, 71 and 76 ms against 89, 120 and 77. Frames arrive no later, also at p99 (143 against 136 ms), so the cause is not a queue in the
+gateway. It was not traced.
 
 ## What stands in the way
 
