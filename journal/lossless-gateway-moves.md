@@ -74,3 +74,7 @@ A real run with 9 of the 44 calls lost nothing.
 | Real processes: the second half of the drains sent calls to another site, which has a third of the gateways | A page avoided a drained gateway for 60 s, although it had restarted. | A drain clears the site's failures that are over 5 s old. |
 | Real processes: a barrier had no echo while relays drained | The request or the echo was lost. Its path was not traced. | The request is repeated every 100 ms. |
 | The tester: the predecessor pauses during the handover, and a distant sender's video stops for 1.6 s | The held keyframe was discarded after 400 ms, and the next request waited for the backoff of earlier ones. | The new host requests a keyframe itself, up to 200 ms before that. The gap is under 1 s. |
+
+**Halving still loses packets.** On a quiet 32-core machine, seeds 1 to 3 of `halve-site-webrtc.json` lose 63, 1 and 0 packets per million (valid runs; 97, 9 and 2 before). One run each cannot show a gain.
+The longest gaps are 307, 115 and 74 ms. The large loss is again video, of which one flow misses 74 packets, and was not traced. In smaller runs on a busy machine, the only traced loss was a packet that
+a receiver still awaited when its sender's next epoch began. The new epoch skips it, and the new host has no history of it. The 10 ms before an echo are a time, not a proof, so a stall of the predecessor could cost packets too.

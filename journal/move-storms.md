@@ -35,7 +35,7 @@ reacts with new connections. The failure stops only one, and the page has a stan
 | A level of all reactions and one of those that ended in a move, and 0.5 s (**chosen**) | 435 | 9 |
 
 Each page still reacts twice without a wait. With a standby in another site, both reactions are moves; before, most were new connections, which cost more and were not counted.
-After two moves in a row a failure takes 0.5 s longer, which audio's second allows. After a third it takes longer than that: the page has then left three gateways within seconds, the last after 0.9 s of silence, and cannot tell the next stall from a failure.
+After two moves in a row a failure takes 0.5 s longer, about 0.96 s in all for audio. After a third it takes longer than that: the page has then left three gateways within seconds, the last after 0.9 s of silence, and cannot tell the next stall from a failure.
 Swapping the two connections' roles would make moves cheap enough to need no wait. It was not built, because the old connection's receivers have been stopped, and its streams have packets in flight.
 
 ## A flood of joins

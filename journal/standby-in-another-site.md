@@ -42,3 +42,12 @@ The price is about 20 ms more for a single gateway's failure, and the round trip
 
 On 54 machines, with 5,500 of 24,900 browsers lost, the audio gap fell from 1.41 to 1.0 s at the median (measured). But joins that had begun just before the loss took 7.2 s. After the redirect, all four
 sockets of their race went to the dead site, and waited for their timeout. The third now goes to another site.
+
+## At peak load
+
+Real processes on a quiet 32-core machine, seeds 1 to 3, valid runs. Every check passes in both scenarios.
+
+| Scenario | Figure | Now | Before, in earlier runs |
+|---|---|---|---|
+| `machine-loss-at-peak.json` | The longest gap, ms | 898, 936, 869 | 866, 938, 899 |
+| `join-burst-webrtc.json` | First media at p99, ms | 610, 591, 666 | 670 and 709, in seeds 1 and 3 |
