@@ -171,3 +171,5 @@ A profile of a fifteenth of the load was flat: the generator had 40% of the CPU 
 
 The steady traffic itself has not grown. With a 200th of the calls, 60 relays and no fault or churn, simulated clients exchange 2,422 datagrams per second, against 2,542 in release 0.5.0.
 That is about 480,000 at full size (extrapolated), so the excess is more likely an effect of the overload.
+
+The overload is traced in [full-scale-costs.md](full-scale-costs.md).

@@ -69,3 +69,28 @@ Change 6 is stricter than the reduction that was reverted: of five replicas, two
 | OpenSSL for X25519 public keys | 51 µs against libsodium's 34. Its Edwards table takes 19 µs, but no call converts that result cheaply. |
 
 Wrong guesses: that idle traffic had grown, that the generator alone was the limit, and that pooling the CPUs could only help.
+
+## The result: still invalid
+
+Three runs each, alternated on one quiet host, without a profile-guided build. All six were invalid.
+
+| | 0.5.0 | `69d44220` |
+|---|---|---|
+| Steady cores: generator; relays; directory | 8.9 to 9.6; 7.5 to 8.0; 1.2 to 1.3 | 7.0 to 7.4; 8.3 to 8.5; 1.7 to 1.8 |
+| The generator saturates | About 5 s after the site's loss | In the burst, or at the loss |
+| Peak cores | 32.0, 31.5, 31.9 | 30.9, 30.7, 30.5 |
+| Delivery | 91, 95, 89% | **70, 72, 74%** |
+| Worst gap | 4.8, 9.9, 10.5 s | **18.2, 20.6, 15.6 s** |
+| Slowest change | 4.5 s, 5.4 s, never applied | 1.8, 2.2, 2.0 s |
+| A join at p99, from 1 s before the loss | Never saved | 5.5, 5.9, 4.4 s |
+| Falsely blamed hops, the first a relay in each run | 22, 33, 19 | 4, 7, 9 |
+| Unrequested removals | 0 | 0 |
+
+The generator is 22% cheaper, but **the nodes are the limit**. They need about a core more than 0.5.0's before any join. In the overload, the directory keeps 4.5 cores and the relays get 7,
+where 0.5.0's got 2 and 12. That is the likely reason for faster joins and worse media. Changes 7 and 8 show no gain here.
+
+**Change 9 was probably wrong.** It left the nodes 14.5 CPUs instead of 15, for generator threads that the burst does not need. The delivery was as low before it, with 15 CPUs (69 to 71%),
+and 83% with 16. The next step is to give the nodes 17 or 18 (`--generator-threads 13` or 12), which was not run. Beyond that, the burst needs cheaper joins in the directory (about 2 ms each)
+and cheaper idle relays. A peak of 20 cores is out of reach of the lab alone: the nodes take 14 to 15 in the burst.
+
+The false blame is not traced, because these runs' histories were not kept. It begins with the overload, and 60 starved relays did not reproduce it.
