@@ -265,6 +265,7 @@ std::map<int, InterfaceCounters> InterfaceMonitor::read_counters() const {
     // The root includes the drops of its children. netem stands for a link, not for the host.
     if (rtnl_tc_get_parent(attributes) == TC_H_ROOT && kind != "netem") {
       interface->second.queue_drop_count = rtnl_tc_get_stat(attributes, RTNL_TC_DROPS);
+      interface->second.queue_size = rtnl_tc_get_stat(attributes, RTNL_TC_BACKLOG);
     }
     if (rtnl_tc_get_parent(attributes) == TC_H_ROOT && kind == "tbf") {
       interface->second.shaper_rate = std::max(0, rtnl_qdisc_tbf_get_rate(queue));
@@ -333,6 +334,7 @@ InterfaceSample InterfaceMonitor::take_sample(TimePoint now, std::span<const Soc
     if (entry == previous_counters.end()) continue;
     const InterfaceCounters& previous = entry->second;
     add_interface_drops(now, previous, current, sample);
+    sample.queue_size = std::max(sample.queue_size, current.queue_size);
     whole_batch_size = std::min(whole_batch_size, current.whole_batch_size);
     add_rate(get_increase(previous.sent_bytes, current.sent_bytes), current.shaper_rate);
     add_rate(get_increase(previous.sent_bytes, current.sent_bytes), current.line_rate);

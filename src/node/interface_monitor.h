@@ -22,6 +22,8 @@ struct InterfaceSample {
   uint64_t silent_queue_drop_count = 0;
   // Of any kind and process.
   bool has_send_drops = false;
+  // The bytes that wait in the fullest queue.
+  uint64_t queue_size = 0;
   // At least the datagrams that were dropped on the way in because the host did not keep up, or
   // because an interface was down.
   uint64_t receive_drop_count = 0;
@@ -53,6 +55,8 @@ struct InterfaceCounters {
   TimePoint former_mtu_expiry_time = TimePoint::min();
   uint64_t sent_bytes = 0;
   uint64_t received_bytes = 0;
+  // The bytes that wait in its queue.
+  uint64_t queue_size = 0;
   // In bytes per second, or 0 if unknown.
   double line_rate = 0;
   double shaper_rate = 0;

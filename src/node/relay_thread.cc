@@ -207,6 +207,7 @@ void RelayThread::count_kernel_drops(TimePoint now) {
     socket->set_send_buffer_size(now, interfaces_.send_buffer_size);
     interfaces_.unconfirmed_batch_count += counts.unconfirmed_batch_count;
   }
+  if (core_->is_video_late()) interfaces_.is_video_late = true;
 }
 
 Duration RelayThread::get_lag(TimePoint now) const {

@@ -25,6 +25,8 @@ struct InterfaceState {
   std::atomic<bool> sends_without_copies = false;
   // The threads add to it, for the next InterfaceMonitor::take_sample.
   std::atomic<uint64_t> unconfirmed_batch_count = 0;
+  // The threads set it, for the next SendBufferSizer::Sample.
+  std::atomic<bool> is_video_late = false;
 };
 
 // One forwarding thread of a relay, with its RelayCore and its socket on each of the two ports.

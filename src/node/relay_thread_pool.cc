@@ -123,7 +123,8 @@ void RelayThreadPool::sample_interfaces() {
   shared.add_interface_drops(now, sample.receive_drop_count, sample.send_drop_count);
   const std::lock_guard lock(shared.mutex);
   interfaces_.send_buffer_size = send_buffer_sizer_.update_size(
-      now, sample.has_send_drops, shared.attribution.get_interface_send_loss_count());
+      now, {sample.has_send_drops, shared.attribution.get_interface_send_loss_count(),
+            sample.queue_size, interfaces_.is_video_late.exchange(false)});
 }
 
 void RelayThreadPool::sample_idle_cpus(TimePoint now) {

@@ -73,6 +73,8 @@ class RelayCore final : private MediaHandler {
   bool has_waiting_video() const;
   // How long the oldest video has waited for the thread.
   Duration get_video_delay(TimePoint now) const { return scheduler_.get_delay(now); }
+  // Whether that video has missed its deadline, or is shed.
+  bool is_video_late() const { return scheduler_.is_congested(); }
   const WorkCounts& get_work() const { return work_; }
   // The load has jumped, so batching must not wait for the smoothed utilization.
   void start_holding() { hold_policy_.start_holding(); }
