@@ -1,5 +1,6 @@
 import { JOIN_CANCELLATION } from "./leave.js";
 import { Liveness } from "./liveness.js";
+import type { LocalTrackPublication } from "./local_track.js";
 import { MediaConnection } from "./media_connection.js";
 import type { MediaConnectionHost } from "./media_connection.js";
 import { ListcastError, serializeMessage } from "./protocol.js";
@@ -67,6 +68,9 @@ export class GatewayConnection {
   private appliedVersion = 0;
   private sentState = "";
   private sentSequence = 0;
+  // The gateway forwards a track once it has answered its offer, and applied a state that unmutes it.
+  private answeredPublications: LocalTrackPublication[] = [];
+  private mutedLabels = { sent: [] as string[], applied: [] as string[] };
 
   /** Throws a DOMException if the page may not connect to the first URL, or has too many connections. */
   constructor(
@@ -112,17 +116,30 @@ export class GatewayConnection {
     return this.negotiation === "stable";
   }
 
+  /** Whether the gateway has yet to confirm an unmuted track, which nobody receives until then. */
+  hasPendingTrack(): boolean {
+    const isConfirmed = (publication: LocalTrackPublication): boolean =>
+      this.answeredPublications.includes(publication) &&
+      !this.mutedLabels.applied.includes(publication.source);
+    return !this.host.listPublications().every((publication) => publication.isMuted || isConfirmed(publication));
+  }
+
   /** Gives the senders their tracks, or takes those away. */
   setSending(isSending: boolean): void {
     this.media.isSending = isSending;
     if (this.negotiation !== "closed") this.catchFailure(this.media.updateSenders());
   }
 
+  /** Applies those changes of the room's tracks that need no gateway. */
+  updateMedia(): void {
+    this.media.stopUnusedReceivers();
+    this.catchFailure(this.media.updateSenders());
+  }
+
   /** Sends `request`, a join or a resumption, and from then on the state. */
-  activate(request: BrowserMessage, isSending = true): void {
+  activate(request: BrowserMessage): void {
     if (!this.sendMessage(request)) this.firstMessage = request;
     this.isActive = true;
-    this.media.isSending = isSending;
     this.liveness.messageTimeMs = this.host.getTimeMs();
     this.synchronize();
   }
@@ -172,10 +189,12 @@ export class GatewayConnection {
   releaseSocket(): WebSocket | undefined {
     this.negotiation = "closed";
     this.race.close();
-    if (this.socket) this.socket.onmessage = this.socket.onclose = null;
+    const { socket } = this;
+    this.socket = undefined;
+    if (socket) socket.onmessage = socket.onclose = null;
     this.media.peerConnection.close();
     this.abandonSample?.();
-    return this.socket;
+    return socket;
   }
 
   close(): void {
@@ -216,6 +235,7 @@ export class GatewayConnection {
     const stateText = JSON.stringify(state);
     if (stateText === this.sentState && messages.length === 0) return;
     this.sentState = stateText;
+    this.mutedLabels.sent = state.muted_labels;
     this.sentSequence = messages[messages.length - 1]?.sequence ?? this.sentSequence;
     this.sendMessage({ type: "state", version: ++this.stateVersion, ...state, messages });
   }
@@ -264,7 +284,10 @@ export class GatewayConnection {
     }
     if (message.type === "joined") this.isJoined = true;
     if (message.type === "confirm_join") this.sendMessage({ type: "join_confirmation" });
-    if (message.type === "state_applied") this.appliedVersion = message.version;
+    if (message.type === "state_applied") {
+      this.appliedVersion = message.version;
+      this.mutedLabels.applied = this.mutedLabels.sent;
+    }
     if (message.type === "layer_demand") {
       this.media.setLayerDemand(message.publications);
       return this.catchFailure(this.media.updateSenders());
@@ -272,6 +295,7 @@ export class GatewayConnection {
     if (message.type === "answer") {
       await this.media.applyAnswer(message);
       if (!this.finishNegotiation()) return;
+      this.answeredPublications = [...this.media.senders.keys()];
       this.sendMessage({ type: "answer_applied" });
     }
     this.host.handleMessage(this, message);

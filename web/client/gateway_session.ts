@@ -2,13 +2,13 @@ import { Failback } from "./failback.js";
 import { GatewayConnection } from "./gateway_connection.js";
 import type { GatewayConnectionHost } from "./gateway_connection.js";
 import { GatewayList } from "./gateway_list.js";
-import { Handover } from "./handover.js";
 import { HealthComparison } from "./health_comparison.js";
 import { Isolation } from "./isolation.js";
 import { JoinAttempts } from "./join_attempts.js";
 import { cancelJoin, Leave, sendLeaveBeacons } from "./leave.js";
 import { FailoverPolicy } from "./liveness.js";
 import { MoveDamper } from "./move_damper.js";
+import { MoveStateMachine } from "./move_state_machine.js";
 import { PartitionSearch } from "./partition_search.js";
 import { ListcastError } from "./protocol.js";
 import type { BrowserMessage, GatewayMessage, JoinParameters } from "./protocol.js";
@@ -22,6 +22,8 @@ const JOIN_STAGGER_MS = 400;
 const URGENT_STAGGER_MS = 200;
 // At 10% loss, TCP stalls for seconds. Media does not need it, but the state and the chat do.
 const SIGNALING_TIMEOUT_MS = 15_000;
+// The same while a track waits for an answer. With the move, its first packet leaves within 5 s.
+const PUBLICATION_TIMEOUT_MS = 4000;
 const MEDIA_WARNING_TIMEOUT_MS = 4000;
 // The directory expires a member after this time.
 const RECONNECTION_TIMEOUT_MS = 60_000;
@@ -57,6 +59,8 @@ const RETRYABLE_CODES = [
   "directory_unavailable",
   "outcome_unknown",
 ];
+// They are about the connection that sends them. The others are for the room.
+const CONNECTION_MESSAGE_TYPES = ["resumption", "gateways", "handover_ready", "partitioned", "reachable"];
 // They say nothing about the other gateways of the site.
 const GATEWAY_CODES = ["draining", "gateway_full", "superseded"];
 
@@ -83,7 +87,7 @@ export interface GatewaySessionHost extends Omit<
  * joins again, because the room's member ids and texts, and a removal, belong to that membership.
  */
 export class GatewaySession {
-  active?: GatewayConnection;
+  private readonly move = new MoveStateMachine();
   private standby?: GatewayConnection;
   private policy = new FailoverPolicy();
   private readonly damper = new MoveDamper();
@@ -92,7 +96,6 @@ export class GatewaySession {
   private readonly healthComparison = new HealthComparison();
   private readonly failback: Failback;
   private standbySearch: StandbySearch;
-  private readonly handover = new Handover();
   // Opened because the active connection was suspect, at whichever gateway answered first.
   private provisionalStandby?: GatewayConnection;
   private activeName = "";
@@ -160,11 +163,20 @@ export class GatewaySession {
     queueMicrotask(() => this.openConnections());
   }
 
+  get active(): GatewayConnection | undefined {
+    return this.move.active;
+  }
+
+  /** The connection whose senders and receivers carry the room's tracks. */
+  get memberConnection(): GatewayConnection | undefined {
+    return this.move.memberConnection;
+  }
+
   /** Brings the gateways up to date with the room, after the current task's further changes. */
   synchronize(): void {
     queueMicrotask(() => {
       [this.active, this.standby].forEach((connection) => connection?.synchronize());
-      this.handover.predecessor?.media.stopUnusedReceivers();
+      this.move.predecessor?.updateMedia();
     });
   }
 
@@ -183,7 +195,6 @@ export class GatewaySession {
       connection?.close();
       return [];
     });
-    this.active = this.standby = undefined;
     this.close();
     if (this.isRemoved) return { isSaved: Promise.resolve(true) };
     if (record)
@@ -205,10 +216,8 @@ export class GatewaySession {
   close(): void {
     this.isClosed = true;
     this.ticker.stop();
-    this.active?.close();
+    this.move.closeConnections();
     this.closeStandby();
-    this.handover.closePredecessor();
-    this.active = undefined;
   }
 
   private get urls(): string[] {
@@ -233,10 +242,10 @@ export class GatewaySession {
     this.standby = undefined;
   }
 
-  private createJoinRequest(): BrowserMessage {
+  private createJoinRequest(isHandover = false): BrowserMessage {
     const { record, token } = this;
     return record
-      ? { type: "resume", record, attempt: ++this.attemptCount, handover: !!this.handover.predecessor }
+      ? { type: "resume", record, attempt: ++this.attemptCount, handover: isHandover }
       : { type: "join", token, accepts_redirect: this.joinAttempts.acceptsRedirect };
   }
 
@@ -276,7 +285,7 @@ export class GatewaySession {
     const { nowMs } = this.ticker;
     active?.handleTick();
     standby?.handleTick();
-    this.handover.handleTick(nowMs);
+    this.move.handleTick(nowMs);
     if (standby?.hasSentRequest) {
       const { mediaTimeMs, messageTimeMs } = standby.liveness;
       if (nowMs - Math.max(mediaTimeMs, messageTimeMs) >= CONNECTION_TIMEOUT_MS) {
@@ -285,7 +294,8 @@ export class GatewaySession {
       }
     }
     if (!active?.hasSentRequest) return;
-    const timeoutMs = active.isJoined ? SIGNALING_TIMEOUT_MS : active.getJoinTimeoutMs();
+    const signalingTimeoutMs = active.hasPendingTrack() ? PUBLICATION_TIMEOUT_MS : SIGNALING_TIMEOUT_MS;
+    const timeoutMs = active.isJoined ? signalingTimeoutMs : active.getJoinTimeoutMs();
     if (nowMs - active.liveness.messageTimeMs >= timeoutMs)
       active.reportFailure("unreachable", `no message has arrived for ${timeoutMs} ms`);
   }
@@ -327,7 +337,7 @@ export class GatewaySession {
       standby?.liveness.hasMedia(nowMs)
     ) {
       const isCutOff = this.isolation.isOngoing(nowMs) || this.partitionSearch?.hasFoundPartition;
-      if (isCutOff || standby.url === active.url || !this.handover.requestHandover(nowMs, active, standby))
+      if (isCutOff || standby.url === active.url || !this.move.requestHandover(nowMs, standby))
         active.reportFailure("draining", "it has asked the browser to move");
     } else if (standby && !targetUrl && this.policy.suspicionTimeMs === undefined) {
       if (standby.url === active.url || standby === this.provisionalStandby) this.closeStandby();
@@ -424,9 +434,8 @@ export class GatewaySession {
       const staggerMs = record ? URGENT_STAGGER_MS : JOIN_STAGGER_MS;
       const connection = this.createConnection({ urls, staggerMs }, request);
       if (connection instanceof ListcastError) return this.handleActiveFailure(url, connection);
-      this.active = connection;
       connection.hasShortTimeout = !record && urls.length > 1 && this.joinAttempts.mayAbandonEarly;
-      connection.activate(request);
+      this.move.activateConnection(connection, request);
     } else if (record && (active.isJoined || isSuspect)) {
       const standbyUrls = this.isUrgent() ? urls : [this.gateways.findRemoteStandbyUrl(urls) ?? url];
       this.openStandby(standbyUrls, record);
@@ -471,10 +480,9 @@ export class GatewaySession {
   private handleMessage(connection: GatewayConnection, message: GatewayMessage): void {
     if (message.type === "heartbeat") return this.compareHealth();
     if (message.type === "standby_ready") return this.checkStandby(connection, message);
-    if (connection !== this.active) return;
+    if (connection !== this.active) return this.handlePredecessorMessage(connection, message);
     if (message.type === "redirect") {
-      connection.close();
-      this.active = undefined;
+      this.move.closeConnections();
       this.earlyMessages = [];
       this.joinAttempts.acceptsRedirect = false;
       this.gateways.followRedirect(connection.url, message.gateway, message.gateways);
@@ -492,10 +500,9 @@ export class GatewaySession {
     } else if (message.type === "error" && message.code === "draining") {
       this.handleDrainNotice(connection);
     } else if (message.type === "handover_ready") {
-      if (this.handover.takeRequest() && this.standby?.liveness.hasMedia(this.ticker.nowMs))
-        this.handleFailure(connection, new ListcastError("draining", "the browser has moved"), true);
+      if (this.move.completeRequest()) this.startHandover(connection);
     } else if (message.type === "error" && message.request === "hand_over") {
-      this.handover.handleRefusal();
+      this.move.handleRefusal();
     } else if (message.type === "error" && message.code === "isolated") {
       this.handleIsolation(connection, new ListcastError(message.code, message.message));
     } else if (message.type === "partitioned") {
@@ -512,13 +519,30 @@ export class GatewaySession {
         this.activeName = gateway;
         connection.url = this.gateways.adoptGateways(connection.url, gateway, gateways, message.standby_sites);
       }
-      if (message.type === "joined" && this.handover.predecessor) {
-        connection.setSending(true);
-        this.handover.predecessor.setSending(false);
-      }
+      if (message.type === "joined") this.move.handleJoin();
       this.host.handleMessage(connection, message);
       if (message.type === "joined") this.reportHealth();
     }
+  }
+
+  /** The handover may be reverted, and the predecessor would not repeat what it has sent. */
+  private handlePredecessorMessage(connection: GatewayConnection, message: GatewayMessage): void {
+    const isForRoom =
+      message.type === "error" ? !!message.request : !CONNECTION_MESSAGE_TYPES.includes(message.type);
+    if (connection === this.move.memberConnection && isForRoom) this.host.handleMessage(connection, message);
+  }
+
+  private startHandover(active: GatewayConnection): void {
+    const { standby } = this;
+    const { nowMs } = this.ticker;
+    if (!standby?.liveness.hasMedia(nowMs)) return;
+    if (this.isDraining) this.gateways.demoteGateway(active.url);
+    this.standbyTimeMs = nowMs + STANDBY_JITTER_MS * Math.random();
+    this.lastError = new ListcastError("draining", "the browser has moved");
+    this.forgetActiveConnection(active);
+    this.standby = undefined;
+    this.move.startResumption(nowMs, standby, this.createJoinRequest(true));
+    this.reportHealth();
   }
 
   /** A load balancer that ignores the name can pass the standby to any gateway. */
@@ -580,13 +604,11 @@ export class GatewaySession {
     }
   }
 
-  /** With `isHandover`, `connection` is the active one, and is still open. */
-  private handleFailure(connection: GatewayConnection, error: ListcastError, isHandover = false): void {
-    const { handover } = this;
-    if (connection === handover.predecessor) return handover.closePredecessor();
+  private handleFailure(connection: GatewayConnection, error: ListcastError): void {
+    if (connection === this.move.predecessor) return this.move.closePredecessor();
     const isGatewayCode = GATEWAY_CODES.includes(error.code);
-    if (!isGatewayCode) this.gateways.addFailure(connection.url);
-    else if (!isHandover || this.isDraining) this.gateways.demoteGateway(connection.url);
+    if (isGatewayCode) this.gateways.demoteGateway(connection.url);
+    else this.gateways.addFailure(connection.url);
     this.needsTurn ||= error.code === "media_unreachable" && !connection.liveness.isEstablished;
     const { url, retryDelayMs } = connection;
     if (retryDelayMs !== undefined) {
@@ -600,21 +622,11 @@ export class GatewaySession {
     const jitterMs = this.hasRemoteStandby() && !isGatewayCode ? REMOTE_STANDBY_JITTER_MS : STANDBY_JITTER_MS;
     if (this.record) this.standbyTimeMs = this.ticker.nowMs + jitterMs * Math.random();
     if (connection === this.active) {
-      if (handover.predecessor && !connection.isJoined && error.code === "draining") {
-        // The standby had ended before `resume` arrived, so the predecessor still is the member.
-        [this.active, handover.predecessor] = [handover.predecessor, undefined];
-        this.isDraining = true;
-        return;
-      }
-      handover.takeRequest();
-      handover.closePredecessor();
-      if (isHandover) handover.setPredecessor(this.ticker.nowMs, connection);
-      // The standby's failures must not delay the replacement of a connection that has worked.
-      if (connection.isJoined && connection.liveness.isEstablished) {
-        this.failureCount = 0;
-        this.failback.handleDeparture(this.ticker.nowMs, url);
-      }
-      return this.handleActiveFailure(connection.url, error);
+      // With `draining`, the standby had ended before `resume` arrived.
+      if (error.code !== "draining" || !this.move.revertResumption())
+        return this.handleActiveFailure(url, error);
+      this.isDraining = true;
+      return this.synchronize();
     }
     if (retryDelayMs !== undefined) this.standbySearch.postponeProbe(this.ticker.nowMs);
     this.standby = this.targetUrl = undefined;
@@ -622,9 +634,13 @@ export class GatewaySession {
     this.scheduleRetry();
   }
 
-  private handleActiveFailure(url: string, error: ListcastError): void {
-    const { active, standby, joinAttempts } = this;
-    this.active = undefined;
+  /** Resets what the session has concluded about the gateway that it leaves. */
+  private forgetActiveConnection(active?: GatewayConnection): void {
+    // The standby's failures must not delay the replacement of a connection that has worked.
+    if (active?.isJoined && active.liveness.isEstablished) {
+      this.failureCount = 0;
+      this.failback.handleDeparture(this.ticker.nowMs, active.url);
+    }
     this.earlyMessages = [];
     this.isDraining = false;
     this.isolation.handleMove();
@@ -632,6 +648,12 @@ export class GatewaySession {
     this.policy = new FailoverPolicy();
     this.standbySearch = new StandbySearch(this.gateways);
     this.damper.handleMove(this.ticker.nowMs);
+  }
+
+  private handleActiveFailure(url: string, error: ListcastError): void {
+    const { active, standby, joinAttempts } = this;
+    this.move.closeConnections();
+    this.forgetActiveConnection(active);
     this.lastError = error;
     this.isRemoved = ["removed", "replaced"].includes(error.code);
     const isRetryable = RETRYABLE_CODES.includes(error.code);
@@ -660,9 +682,8 @@ export class GatewaySession {
     if (!isRetryable) return this.host.handleEnd(error);
     const hasTriedAll = ++this.failureCount >= this.gateways.size;
     if (standby) {
-      this.active = standby;
       this.standby = undefined;
-      standby.activate(this.createJoinRequest(), !this.handover.predecessor);
+      this.move.activateConnection(standby, this.createJoinRequest());
     } else {
       if (hasTriedAll && this.failureCount > 1) this.scheduleRetry();
       else this.retryTimeMs = 0;

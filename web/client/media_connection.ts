@@ -332,7 +332,9 @@ export class MediaConnection {
     sender: RTCRtpSender,
   ): Promise<void> {
     try {
-      const track = this.isSending ? publication.track : null;
+      // The sender of an unpublished track stops only with the next offer.
+      const isPublished = this.host.listPublications().includes(publication);
+      const track = this.isSending && isPublished ? publication.track : null;
       if ((sender.track ?? null) !== track) await sender.replaceTrack(track);
       const encodings = this.listEncodings(publication);
       if (this.appliedEncodings.get(sender) === JSON.stringify(encodings)) return;

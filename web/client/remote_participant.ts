@@ -15,6 +15,20 @@ function getSource({ kind, label }: TrackDescription): string {
   return label || (kind === "audio" ? "microphone" : "camera");
 }
 
+/**
+ * Firefox's video element selects an added track only while it has none selected, and an element
+ * whose stream is empty loses its picture. So a placeholder bridges the removal of `oldTrack`.
+ */
+function replaceStreamTrack(stream: MediaStream, oldTrack: MediaStreamTrack, track: MediaStreamTrack): void {
+  const placeholder = track.kind === "video" ? track.clone() : undefined;
+  stream.addTrack(placeholder ?? track);
+  stream.removeTrack(oldTrack);
+  if (!placeholder) return;
+  stream.addTrack(track);
+  stream.removeTrack(placeholder);
+  placeholder.stop();
+}
+
 /** A track of another member. It stays the same object when the room changes its gateway. */
 export class RemoteTrack {
   readonly id: number;
@@ -150,8 +164,7 @@ export class RemoteTrack {
     for (const element of this.elements) {
       const stream = element.srcObject;
       if (stream instanceof MediaStream && overlap.oldTrack.readyState === "live") {
-        stream.addTrack(mediaStreamTrack);
-        stream.removeTrack(overlap.oldTrack);
+        replaceStreamTrack(stream, overlap.oldTrack, mediaStreamTrack);
       } else {
         this.attach(element);
       }

@@ -104,7 +104,7 @@ export class Room extends Emitter<RoomEvents> {
       this.requireSession("updateProfile");
       return this.profileUpdates.addUpdate(update);
     },
-    findSender: (publication) => this.session?.active?.media.senders.get(publication)?.sender,
+    findSender: (publication) => this.session?.memberConnection?.media.senders.get(publication)?.sender,
     handleStateChange: () => this.session?.synchronize(),
     handlePublicationChange: (publication, isPublished) => {
       this.session?.synchronize();
@@ -332,9 +332,9 @@ export class Room extends Emitter<RoomEvents> {
         this.joinedConnection = connection;
         this.data.restartConnection();
         this.profileUpdates.sendFirstUpdate();
-        return this.adoptReceivers(connection);
+        return this.adoptReceivers();
       case "answer":
-        return this.adoptReceivers(connection);
+        return this.adoptReceivers();
       // A resumed gateway starts from the roster in its record.
       case "grants":
         if (message.roster_version < this.rosterVersion) return;
@@ -425,7 +425,8 @@ export class Room extends Emitter<RoomEvents> {
     }
   }
 
-  private adoptReceivers(connection?: GatewayConnection): void {
+  private adoptReceivers(): void {
+    const connection = this.session?.memberConnection;
     const selectedTracks = selectTracks([...this.remoteParticipants.values()]);
     for (const track of this.listTracks()) {
       const isSelected = selectedTracks.includes(track);
@@ -462,7 +463,7 @@ export class Room extends Emitter<RoomEvents> {
         participant = new RemoteParticipant(member_id, identity, this.leftSenders, {
           handleStateChange: () => this.session?.synchronize(),
           handleSubscriptionChange: (sender) => {
-            this.adoptReceivers(this.session?.active);
+            this.adoptReceivers();
             this.session?.synchronize();
             this.emit("subscriptionChanged", sender);
           },

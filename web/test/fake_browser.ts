@@ -67,22 +67,45 @@ export class FakePeerConnection {
   static sdp = "";
   /** The SDP of an answer is the name of its gateway. */
   static findPeer?: (name: string) => SocketPeer;
+  static instances: FakePeerConnection[] = [];
   connectionState = "new";
   onconnectionstatechange?: () => void;
   readonly localDescription = { sdp: FakePeerConnection.sdp };
   private byteCount = 0;
   private readonly tracks: MediaStreamTrack[] = [];
-
+  private readonly senders: { track: MediaStreamTrack | null }[] = [];
+  private answeredSenderCount = 0;
   private peer?: SocketPeer;
+
+  /** Returns the gateways to which `track` is sent, once for each sender. */
+  static listDestinations(track: MediaStreamTrack): (SocketPeer | undefined)[] {
+    return FakePeerConnection.instances
+      .filter(({ connectionState }) => connectionState === "connected")
+      .flatMap(({ senders, answeredSenderCount, peer }) =>
+        senders.slice(0, answeredSenderCount).flatMap((sender) => (sender.track === track ? [peer] : [])),
+      );
+  }
+
+  constructor() {
+    FakePeerConnection.instances.push(this);
+  }
 
   addTransceiver(source: string | MediaStreamTrack): object {
     const track = createTrack(typeof source === "string" ? source : source.kind);
+    const sender = {
+      track: typeof source === "string" ? null : source,
+      replaceTrack: (next: MediaStreamTrack | null) => Promise.resolve(void (sender.track = next)),
+    };
+    this.senders.push(sender);
     return {
       mid: String(this.tracks.push(track) - 1),
-      sender: { replaceTrack: () => Promise.resolve() },
+      sender,
       receiver: { track },
       setCodecPreferences: () => undefined,
-      stop: () => Object.assign(track, { readyState: "ended" }),
+      stop: () => {
+        sender.track = null;
+        track.stop();
+      },
     };
   }
 
@@ -96,7 +119,8 @@ export class FakePeerConnection {
 
   setRemoteDescription({ sdp }: { sdp: string }): Promise<void> {
     this.peer ??= FakePeerConnection.findPeer?.(sdp.trim());
-    if (this.peer?.dropsMedia) return Promise.resolve();
+    this.answeredSenderCount = this.senders.length;
+    if (this.peer?.dropsMedia || this.connectionState === "closed") return Promise.resolve();
     this.connectionState = "connected";
     return Promise.resolve(this.onconnectionstatechange?.());
   }
@@ -117,6 +141,7 @@ export class FakePeerConnection {
 export function installBrowser(findPeer: (url: string) => SocketPeer): EventTarget {
   const events = new EventTarget();
   FakePeerConnection.sdp = "";
+  FakePeerConnection.instances = [];
   FakePeerConnection.findPeer = (name) => findPeer(`http://${name}`);
   const sendBeacon = (url: string, text: string): void => new FakeSocket(findPeer(url)).send(text);
   Object.defineProperty(globalThis, "navigator", { value: { sendBeacon }, configurable: true });
