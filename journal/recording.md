@@ -10,7 +10,7 @@
 
 Matroska lists its streams in the header. Declaring a picture that may never come gives a file on which ffmpeg fails, so a new stream copies the file, and a rename replaces it. Clusters are flushed every 250 ms.
 
-**Time.** A frame is held for 1 s. The least delay among the held frames estimates the stream's offset, which a large keyframe's late arrival would otherwise shift. Sender reports then tie a member's streams to one
+**Time** (as of 0.6.0; `bug-recording-timeline.md` replaces these rules). A frame is held for 1 s. The least delay among the held frames estimates the stream's offset, which a large keyframe's late arrival would otherwise shift. Sender reports then tie a member's streams to one
 offset. Offsets change only by over 25 ms with reports and 100 ms without, so that jitter cuts no audio, and drift is still followed. A report that puts a stream over 1 s from its arrival is of another clock.
 
 Pauses are filled with Opus silence, because tools that decode to samples ignore gaps in timestamps.

@@ -27,7 +27,7 @@ class RecordCommand final : public MemberCommand {
     app.add_option("-o,--output-directory", output_directory_, "Where IDENTITY.mkv appears")
         ->capture_default_str();
     app.add_option("--idle-timeout", idle_timeout_seconds_,
-                   "Leave this many seconds after the last visible member")
+                   "Leave after this many seconds without a visible member")
         ->check(CLI::Range(0.0, 1e9))
         ->capture_default_str();
   }

@@ -54,6 +54,11 @@ void FileWriter::close_file(const std::filesystem::path& path) {
   add_task({path, 0, finish_file});
 }
 
+bool FileWriter::has_failed() {
+  const std::lock_guard lock(mutex_);
+  return !error_.empty();
+}
+
 void FileWriter::close_files() {
   stop_thread();
   if (!error_.empty()) throw std::runtime_error(error_);
@@ -61,11 +66,8 @@ void FileWriter::close_files() {
 
 void FileWriter::add_task(Task task) {
   const std::lock_guard lock(mutex_);
-  if (!error_.empty()) throw std::runtime_error(error_);
-  if (queued_byte_count_ > kMaxQueuedByteCount) {
-    throw std::runtime_error(
-        fmt::format("the disk is too slow: {} bytes wait to be written", queued_byte_count_));
-  }
+  if (error_.empty() && queued_byte_count_ > kMaxQueuedByteCount)
+    error_ = fmt::format("the disk is too slow: {} bytes wait to be written", queued_byte_count_);
   queued_byte_count_ += task.byte_count;
   tasks_.push_back(std::move(task));
   condition_.notify_one();

@@ -13,7 +13,7 @@
 namespace listcast::record {
 
 // Writes the recordings on its own thread, so that a slow disk delays no packet. A file that fails
-// gets no further frames. Every method then throws the std::runtime_error of the first failure.
+// gets no further frames, and the others continue.
 class FileWriter {
  public:
   // Throws std::runtime_error if the module of media_file.h cannot be loaded.
@@ -24,7 +24,10 @@ class FileWriter {
   void open_file(const std::filesystem::path& path, std::string title, WallTime start_time);
   void write_frames(const std::filesystem::path& path, std::vector<Frame> frames);
   void close_file(const std::filesystem::path& path);
-  // Finishes all files, and waits for that. Only the destructor may follow.
+  // Whether a file has failed, or the disk is too slow for further frames.
+  bool has_failed();
+  // Finishes all files, waits for that, and throws the first failure as std::runtime_error. Only
+  // the destructor may follow.
   void close_files();
 
  private:

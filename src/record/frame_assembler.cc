@@ -20,31 +20,41 @@ void append_bytes(ByteView bytes, Bytes& output) {
 
 }  // namespace
 
-std::optional<AssembledFrame> FrameAssembler::add_packet(const rtp::Packet& packet) {
-  if (codec_.kind == TrackKind::kAudio)
-    return AssembledFrame{packet.timestamp, true, {packet.payload.begin(), packet.payload.end()}};
+std::optional<AssembledFrame> FrameAssembler::add_packet(TimePoint now, const rtp::Packet& packet) {
+  if (codec_.kind == TrackKind::kAudio) {
+    return AssembledFrame{
+        now, packet.timestamp, true, {packet.payload.begin(), packet.payload.end()}};
+  }
   const bool follows_loss =
       std::exchange(next_sequence_, packet.sequence + 1).value_or(packet.sequence) !=
       packet.sequence;
-  if (packet.timestamp != frame_.timestamp) {
-    // The previous frame has lost its end.
-    if (!frame_.data.empty()) is_decodable_ = false;
-    frame_ = {packet.timestamp};
-    is_frame_damaged_ = false;
-  } else if (follows_loss) {
-    is_frame_damaged_ = true;
-  }
+  const bool starts_frame =
+      packet.timestamp != frame_.timestamp || (has_marker_ && !codec_.has_parameter_sets);
+  is_frame_damaged_ |= follows_loss && !(starts_frame && has_marker_);
+  std::optional<AssembledFrame> frame;
+  // Units without a picture belong to the next one, whatever their timestamp.
+  if (starts_frame && (has_picture_ || is_frame_damaged_ || follows_loss)) frame = take_frame();
   if (follows_loss) is_decodable_ = false;
+  frame_.arrival_time = now;
+  frame_.timestamp = packet.timestamp;
+  has_marker_ = packet.has_marker;
   // Only the start of a keyframe has the picture's size.
   frame_.is_keyframe |= codec_.read_pixel_count(packet.payload) != 0;
   is_frame_damaged_ |= frame_.data.size() > kMaxFrameSize ||
                        !(codec_.has_parameter_sets ? append_h264_payload(packet.payload)
                                                    : append_vp8_payload(packet.payload));
-  if (!packet.has_marker) return std::nullopt;
+  return frame;
+}
 
-  AssembledFrame frame = std::exchange(frame_, {packet.timestamp});
-  is_decodable_ = (is_decodable_ || frame.is_keyframe) && !std::exchange(is_frame_damaged_, false);
-  has_dropped_frame_ = !is_decodable_;
+std::optional<AssembledFrame> FrameAssembler::finish_frame(TimePoint arrival_time) {
+  if (!has_marker_ || !has_picture_ || frame_.arrival_time > arrival_time) return std::nullopt;
+  return take_frame();
+}
+
+std::optional<AssembledFrame> FrameAssembler::take_frame() {
+  is_decodable_ = !needs_keyframe() && has_picture_;
+  is_frame_damaged_ = has_picture_ = false;
+  AssembledFrame frame = std::exchange(frame_, {.timestamp = frame_.timestamp});
   return is_decodable_ ? std::optional(std::move(frame)) : std::nullopt;
 }
 
@@ -53,11 +63,15 @@ bool FrameAssembler::append_vp8_payload(ByteView payload) {
   if (data.empty() || ((payload[0] & kVp8StartMask) == kVp8Start) != frame_.data.empty())
     return false;
   append_bytes(data, frame_.data);
+  has_picture_ = true;
   return true;
 }
 
 bool FrameAssembler::append_h264_payload(ByteView payload) {
-  if (payload.size() < 2) return false;
+  if (payload.empty()) return false;
+  rtp::for_each_nal_unit(payload, [&](uint8_t type, ByteView /*unit*/) {
+    has_picture_ |= type >= rtp::kNalNonIdrSlice && type <= rtp::kNalIdrSlice;
+  });
   if ((payload[0] & rtp::kNalTypeMask) != rtp::kNalFragment) {
     rtp::for_each_nal_unit(payload, [&](uint8_t /*type*/, ByteView unit) {
       append_bytes(kStartCode, frame_.data);
@@ -65,6 +79,7 @@ bool FrameAssembler::append_h264_payload(ByteView payload) {
     });
     return !frame_.data.empty();
   }
+  if (payload.size() < 2) return false;
   if ((payload[1] & kFragmentStartBit) != 0) {
     append_bytes(kStartCode, frame_.data);
     frame_.data.push_back((payload[0] & ~rtp::kNalTypeMask) | (payload[1] & rtp::kNalTypeMask));

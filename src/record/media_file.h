@@ -10,13 +10,16 @@
 
 namespace listcast::record {
 
+// A file fills a paused audio stream with silence up to this much before its other streams.
+inline constexpr Duration kMaxAudioLag = 2s;
+
 struct Frame {
   // With the codec, it names a stream of the file.
   std::string label;
   // A name of rtp::kCodecs. H.264 is in the format of its annex B.
   std::string_view codec;
-  // Since the start of the file. Frames of different streams are in order within a second or two.
-  // Within a stream, only a B-frame has an earlier time than its predecessor.
+  // Since the start of the file. Within a stream, only a B-frame has an earlier time than its
+  // predecessor. Audio that overlaps earlier audio or silence is written after that.
   Duration time{};
   // The first frame of a video stream is one.
   bool is_keyframe = false;
@@ -30,7 +33,8 @@ class MediaFile {
 
   // Fills the pauses of audio with silence. A new stream makes it copy the file.
   virtual void write_frames(std::span<const Frame> frames) = 0;
-  // Adds the duration and the index for seeking. No other call may follow.
+  // Adds the duration and the index for seeking, and then throws if a video stream had no valid
+  // keyframe. No other call may follow.
   virtual void finish_file() = 0;
 };
 

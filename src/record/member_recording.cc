@@ -5,40 +5,42 @@
 #include <algorithm>
 #include <utility>
 
+#include "record/opus_packet.h"
+
 namespace listcast::record {
 namespace {
 
 // Each new stream costs a copy of the file.
 constexpr size_t kMaxStreamCount = kMaxTracksPerMember;
-// A stream's offset changes only by more than these. Sender reports are exact to a few
-// milliseconds, and arrival times vary with the path.
-constexpr Duration kMaxReportedError = 25ms;
-constexpr Duration kMaxArrivalError = 100ms;
-// No path delays one stream this much more than another, so such a report is of another clock.
-constexpr Duration kMaxDelayDifference = 1s;
-// A larger step back is a wrap of the timestamp during a pause of hours.
-constexpr Duration kMaxReorderingDuration = 10s;
-
-Duration convert_ntp_time(uint64_t ntp_time) {
-  return 1s * static_cast<int64_t>(ntp_time >> 32) +
-         1ns * static_cast<int64_t>((ntp_time & UINT32_MAX) * 1'000'000'000 >> 32);
-}
+constexpr size_t kMaxEarlyByteCount = 8 * 1024 * 1024;
+constexpr const char* kUnannouncedTrack = "their track was not announced in time";
 
 }  // namespace
 
-Duration MemberRecording::Stream::unwrap_timestamp(uint32_t timestamp) {
-  const int64_t previous = last_timestamp.value_or(timestamp);
-  last_timestamp = previous + static_cast<int32_t>(timestamp - static_cast<uint32_t>(previous));
-  return from_seconds(static_cast<double>(*last_timestamp) / translator.get_codec().clock_rate);
+std::string MemberRecording::add_track(const TrackInfo& track) {
+  const TrackConfig& config = track.config;
+  tracks_.erase(track.track_id);
+  const rtp::Codec* codec = rtp::find_codec(config.codec);
+  Track entry{codec != nullptr ? select_stream(config, *codec) : nullptr};
+  if (entry.stream == nullptr) {
+    entry.omission = codec == nullptr
+                         ? fmt::format("track {:?} has the codec {:?}", config.label, config.codec)
+                         : fmt::format("track {:?} exceeds the file's limit of {} streams",
+                                       config.label, kMaxStreamCount);
+  }
+  tracks_.emplace(track.track_id, entry);
+  early_byte_count_ = 0;
+  for (const EarlyPacket& packet : std::exchange(early_packets_, {}))
+    handle_packet(packet.arrival_time, packet.view);
+  return entry.omission;
 }
 
-bool MemberRecording::add_track(const TrackInfo& track, const rtp::Codec& codec) {
-  const TrackConfig& config = track.config;
-  for (const auto& [track_id, stream] : tracks_) {
-    if (config.simulcast_group != 0 && stream->simulcast_group == config.simulcast_group &&
-        &stream->translator.get_codec() == &codec) {
-      tracks_.insert_or_assign(track.track_id, stream);
-      return true;
+MemberRecording::Stream* MemberRecording::select_stream(const TrackConfig& config,
+                                                        const rtp::Codec& codec) {
+  for (Stream& stream : streams_) {
+    if (config.simulcast_group != 0 && stream.simulcast_group == config.simulcast_group &&
+        &stream.translator.get_codec() == &codec && has_track(stream)) {
+      return &stream;
     }
   }
   // A source that is published again continues its stream.
@@ -46,104 +48,122 @@ bool MemberRecording::add_track(const TrackInfo& track, const rtp::Codec& codec)
     const std::string label =
         number == 1 ? config.label : fmt::format("{} {}", config.label, number);
     auto stream = std::ranges::find_if(streams_, [&](const Stream& candidate) {
-      return candidate.label == label && &candidate.translator.get_codec() == &codec;
+      return candidate.output.get_label() == label && &candidate.translator.get_codec() == &codec;
     });
     if (stream == streams_.end()) {
-      if (streams_.size() == kMaxStreamCount) return false;
-      stream = streams_.emplace(streams_.end(), codec, label);
+      if (streams_.size() == kMaxStreamCount) return nullptr;
+      stream = streams_.emplace(streams_.end(), codec, timeline_.add_stream(codec, label));
     }
     if (has_track(*stream)) continue;
+    for (auto& [track_id, track] : tracks_) {
+      if (track.stream == &*stream) track.stream = nullptr;
+    }
     stream->translator.end_track();
     stream->simulcast_group = config.simulcast_group;
-    tracks_.insert_or_assign(track.track_id, &*stream);
-    return true;
+    return &*stream;
   }
 }
 
 bool MemberRecording::has_track(const Stream& stream) const {
-  return std::ranges::any_of(tracks_, [&](const auto& entry) { return entry.second == &stream; });
+  return std::ranges::any_of(tracks_, [&](const auto& entry) {
+    return entry.second.stream == &stream && entry.second.end_time == kNever;
+  });
+}
+
+void MemberRecording::remove_track(TimePoint now, uint8_t track_id) {
+  if (const auto track = tracks_.find(track_id); track != tracks_.end())
+    track->second.end_time = now + kHoldDuration;
 }
 
 void MemberRecording::end_membership() {
-  release_frames(kNever);
+  finish_frames(kNever);
+  timeline_.reset_clocks();
   tracks_.clear();
-  clock_offset_.reset();
-  for (Stream& stream : streams_) stream.sender_offset = stream.local_offset = std::nullopt;
+  early_byte_count_ = 0;
+  for (const EarlyPacket& packet : std::exchange(early_packets_, {})) {
+    if (last_arrival_time_ - packet.arrival_time > kHoldDuration)
+      ++omitted_packet_counts_[kUnannouncedTrack];
+  }
 }
 
-std::optional<uint8_t> MemberRecording::handle_packet(TimePoint now, const PacketView& packet) {
-  const auto track = tracks_.find(packet.track_id);
-  if (track == tracks_.end()) return std::nullopt;
-  Stream& stream = *track->second;
-  const auto datagrams = stream.translator.translate_packet(now, packet);
-  if (!datagrams) return std::nullopt;
-  if (const auto content = rtp::parse_rtcp(datagrams->rtcp); content && content->sender_report) {
-    stream.sender_offset = convert_ntp_time(content->sender_report->ntp_time) -
-                           stream.unwrap_timestamp(content->sender_report->timestamp);
+void MemberRecording::handle_packet(TimePoint now, const PacketView& packet) {
+  last_arrival_time_ = std::max(last_arrival_time_, now);
+  const auto entry = tracks_.find(packet.track_id);
+  if (entry == tracks_.end() || now > entry->second.end_time) return hold_early_packet(now, packet);
+  const Track& track = entry->second;
+  if (track.stream != nullptr) return record_packet(now, *track.stream, packet);
+  if (!track.omission.empty()) ++omitted_packet_counts_[track.omission];
+}
+
+void MemberRecording::hold_early_packet(TimePoint now, const PacketView& packet) {
+  early_byte_count_ += sizeof(EarlyPacket) + packet.payload.size();
+  if (early_byte_count_ > kMaxEarlyByteCount) {
+    ++omitted_packet_counts_[kUnannouncedTrack];
+    return;
   }
+  EarlyPacket& copy =
+      early_packets_.emplace_back(EarlyPacket{now, packet, Payload(packet.payload)});
+  copy.view.sender_identity = {};
+  copy.view.payload = copy.storage.get_bytes();
+}
+
+void MemberRecording::record_packet(TimePoint now, Stream& stream, const PacketView& packet) {
+  const auto datagrams = stream.translator.translate_packet(now, packet);
+  if (!datagrams) {
+    ++omitted_packet_counts_[fmt::format("track {:?} is not RTP", stream.output.get_label())];
+    return;
+  }
+  if (const auto content = rtp::parse_rtcp(datagrams->rtcp); content && content->sender_report)
+    stream.output.add_report(packet.track_id, *content->sender_report);
   if (const std::optional<rtp::Packet> media = rtp::parse_packet(datagrams->rtp)) {
-    if (std::optional<AssembledFrame> frame = stream.assembler.add_packet(*media))
-      stream.frames.push_back({now, stream.unwrap_timestamp(frame->timestamp), std::move(*frame)});
+    if (!stream.has_frames && !stream.undecodable_time) stream.undecodable_time = now;
+    add_frame(stream, stream.assembler.add_packet(now, *media));
   }
   std::optional<uint8_t> track_id = stream.translator.get_waiting_track_id();
   if (!track_id && stream.assembler.needs_keyframe() && !packet.flags.is_keyframe)
     track_id = stream.translator.get_track_id();
-  return track_id && stream.keyframe_backoff.try_request(now) ? track_id : std::nullopt;
+  if (track_id && stream.keyframe_backoff.try_request(now)) keyframe_requests_.push_back(*track_id);
+}
+
+void MemberRecording::add_frame(Stream& stream, std::optional<AssembledFrame> frame) {
+  if (!frame) return;
+  stream.has_frames = true;
+  stream.undecodable_time.reset();
+  if (stream.translator.get_codec().kind == TrackKind::kAudio &&
+      read_opus_duration(frame->data) == 0s) {
+    ++omitted_packet_counts_[fmt::format("track {:?} is not Opus", stream.output.get_label())];
+    return;
+  }
+  stream.output.add_frame(std::move(*frame));
 }
 
 void MemberRecording::handle_gap(const Gap& gap) {
-  if (const auto track = tracks_.find(gap.track_id); track != tracks_.end())
-    track->second->translator.handle_gap(gap);
+  const auto track = tracks_.find(gap.track_id);
+  if (track != tracks_.end() && track->second.stream != nullptr)
+    track->second.stream->translator.handle_gap(gap);
 }
 
-TimePoint MemberRecording::compute_capture_time(Stream& stream) {
-  // The frame that has arrived soonest after its capture.
-  Duration offset = Duration::max();
-  for (const HeldFrame& frame : stream.frames)
-    offset = std::min(offset, frame.arrival_time.time_since_epoch() - frame.media_time);
-  Duration max_error = kMaxArrivalError;
-  if (stream.sender_offset) {
-    if (!clock_offset_ ||
-        std::chrono::abs(*stream.sender_offset + *clock_offset_ - offset) > kMaxDelayDifference) {
-      clock_offset_ = offset - *stream.sender_offset;
-    }
-    offset = *stream.sender_offset + *clock_offset_;
-    max_error = kMaxReportedError;
-  }
-  if (!stream.local_offset || std::chrono::abs(offset - *stream.local_offset) > max_error)
-    stream.local_offset = offset;
-  return TimePoint(stream.frames.front().media_time + *stream.local_offset);
-}
-
-void MemberRecording::release_frames(TimePoint arrival_time) {
-  for (Stream& stream : streams_) {
-    for (; !stream.frames.empty() && stream.frames.front().arrival_time <= arrival_time;
-         stream.frames.pop_front()) {
-      auto& [frame_arrival_time, media_time, frame] = stream.frames.front();
-      const bool is_b_frame = !frame.is_keyframe && media_time < stream.media_time &&
-                              stream.media_time - media_time <= kMaxReorderingDuration;
-      if (!is_b_frame) {
-        // A smaller offset must not reorder a stream's frames.
-        stream.capture_time = std::max(stream.capture_time, compute_capture_time(stream));
-        stream.media_time = media_time;
-      }
-      const TimePoint display_time = stream.capture_time - (stream.media_time - media_time);
-      released_frames_.emplace(
-          stream.capture_time,
-          Frame{stream.label, stream.translator.get_codec().name, display_time.time_since_epoch(),
-                frame.is_keyframe, std::move(frame.data)});
-    }
-  }
+void MemberRecording::finish_frames(TimePoint arrival_time) {
+  for (Stream& stream : streams_) add_frame(stream, stream.assembler.finish_frame(arrival_time));
 }
 
 std::vector<Frame> MemberRecording::take_frames(TimePoint arrival_time) {
-  release_frames(arrival_time);
-  std::vector<Frame> frames;
-  for (auto& [time, frame] : std::exchange(released_frames_, {})) {
-    if (!start_time_) start_time_ = time;
-    frames.emplace_back(std::move(frame)).time -= start_time_->time_since_epoch();
+  finish_frames(arrival_time);
+  return timeline_.take_frames(arrival_time);
+}
+
+std::vector<std::string> MemberRecording::list_omissions() const {
+  std::vector<std::string> omissions;
+  omissions.reserve(omitted_packet_counts_.size());
+  for (const auto& [cause, count] : omitted_packet_counts_)
+    omissions.push_back(fmt::format("{} packets, because {}", count, cause));
+  for (const Stream& stream : streams_) {
+    if (stream.undecodable_time && last_arrival_time_ - *stream.undecodable_time > kHoldDuration) {
+      omissions.push_back(fmt::format("track {:?}, because it had no complete keyframe",
+                                      stream.output.get_label()));
+    }
   }
-  return frames;
+  return omissions;
 }
 
 }  // namespace listcast::record

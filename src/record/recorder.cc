@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kWriteInterval = 250ms;
 // Beyond it, the file of the identity that left first is closed. Its rejoin starts another.
 constexpr size_t kMaxOpenFileCount = 128;
+// The least idle timeout before the first member, whose join may have begun with the recorder's.
+constexpr Duration kMinInitialTimeout = 5s;
 
 }  // namespace
 
@@ -33,10 +35,11 @@ void Recorder::process_events(TimePoint deadline) {
   for (auto& [identity, recording] : recordings_)
     write_frames(identity, recording, now - MemberRecording::kHoldDuration);
   close_departed_recordings();
+  if (writer_.has_failed()) end_time_ = now;
 }
 
 void Recorder::finish_work() {
-  for (auto& [identity, recording] : recordings_) write_frames(identity, recording, kNever);
+  for (auto& [identity, recording] : recordings_) finish_recording(identity, recording);
   writer_.close_files();
   const ClientStatistics statistics = get_client().get_statistics();
   report_event(
@@ -46,6 +49,7 @@ void Recorder::finish_work() {
        {"failover_count", statistics.failover_count}},
       fmt::format("received {} packets, lost {}; {} failovers", statistics.delivered_packet_count,
                   statistics.lost_packet_count, statistics.failover_count));
+  if (!error_.empty()) throw std::runtime_error(error_);
 }
 
 void Recorder::on_roster_changed(const RosterInfo& roster) {
@@ -61,21 +65,19 @@ void Recorder::on_roster_changed(const RosterInfo& roster) {
   }
   for (const MemberInfo& member : roster.members) {
     if (member.identity != get_client().get_identity())
-      recordings_[member.identity].member_id = member.member_id;
+      get_media(member.member_id, member.identity);
   }
-  if (roster.members.size() > 1) {
-    idle_end_time_ = kNever;
-  } else if (!recordings_.empty()) {
-    idle_end_time_ = std::min(idle_end_time_, now + options_.idle_timeout);
-  }
+  const Duration timeout =
+      std::max<Duration>(options_.idle_timeout, recordings_.empty() ? kMinInitialTimeout : 0s);
+  end_time_ = roster.members.size() > 1 ? kNever : std::min(end_time_, now + timeout);
   report_roster(roster);
 }
 
 void Recorder::on_packet(const PacketView& packet) {
-  MemberRecording* media = find_media(packet.sender_id);
-  if (media == nullptr) return;
-  if (const std::optional<uint8_t> track_id = media->handle_packet(io::read_clock(), packet))
-    get_client().request_keyframe(packet.sender_id, *track_id);
+  // A member's first packets can precede the roster that lists it.
+  MemberRecording& media = get_media(packet.sender_id, packet.sender_identity);
+  media.handle_packet(io::read_clock(), packet);
+  request_keyframes(packet.sender_id, media);
 }
 
 void Recorder::on_gap(const Gap& gap) {
@@ -85,13 +87,19 @@ void Recorder::on_gap(const Gap& gap) {
 void Recorder::on_track_event(TrackEvent event, const TrackInfo& track) {
   MemberRecording* media = find_media(track.member_id);
   if (media == nullptr || event == TrackEvent::kMuteChanged) return;
-  if (event == TrackEvent::kUnpublished) return media->remove_track(track.track_id);
-  const rtp::Codec* codec = rtp::find_codec(track.config.codec);
-  if (codec != nullptr && media->add_track(track, *codec)) return;
-  report_warning(fmt::format("track {:?} of member {} is not recorded: {}", track.config.label,
-                             track.member_id,
-                             codec == nullptr ? fmt::format("its codec is {:?}", track.config.codec)
-                                              : "the member's file has too many streams"));
+  if (event == TrackEvent::kUnpublished)
+    return media->remove_track(io::read_clock(), track.track_id);
+  if (const std::string cause = media->add_track(track); !cause.empty())
+    report_warning(fmt::format("a track of member {} is not recorded: {}", track.member_id, cause));
+  request_keyframes(track.member_id, *media);
+}
+
+MemberRecording& Recorder::get_media(uint32_t member_id, std::string_view identity) {
+  auto entry = recordings_.find(identity);
+  if (entry == recordings_.end()) entry = recordings_.try_emplace(std::string(identity)).first;
+  Recording& recording = entry->second;
+  if (std::exchange(recording.member_id, member_id) != member_id) recording.media.end_membership();
+  return recording.media;
 }
 
 MemberRecording* Recorder::find_media(uint32_t member_id) {
@@ -101,12 +109,34 @@ MemberRecording* Recorder::find_media(uint32_t member_id) {
   return nullptr;
 }
 
+void Recorder::request_keyframes(uint32_t member_id, MemberRecording& media) {
+  for (const uint8_t track_id : media.take_keyframe_requests())
+    get_client().request_keyframe(member_id, track_id);
+}
+
+void Recorder::finish_recording(const std::string& identity, Recording& recording) {
+  recording.media.end_membership();
+  write_frames(identity, recording, kNever);
+  for (const std::string& omission : recording.media.list_omissions())
+    report_error(fmt::format("the recording of {:?} lacks {}", identity, omission));
+}
+
+void Recorder::report_error(const std::string& message) {
+  report_warning(message);
+  if (error_.empty()) error_ = message;
+}
+
 void Recorder::write_frames(const std::string& identity, Recording& recording,
                             TimePoint arrival_time) {
   std::vector<Frame> frames = recording.media.take_frames(arrival_time);
   if (frames.empty()) return;
   if (recording.path.empty()) {
-    recording.path = reserve_path(identity);
+    try {
+      recording.path = reserve_path(identity);
+    } catch (const std::system_error& error) {
+      end_time_ = io::read_clock();
+      return report_error(error.what());
+    }
     const auto [now, wall_time] = io::read_clocks();
     const WallTime start_time = wall_time - (now - recording.media.get_start_time().value_or(now));
     writer_.open_file(recording.path, identity, start_time);
@@ -137,6 +167,7 @@ void Recorder::close_departed_recordings() {
     const auto oldest = std::ranges::min_element(recordings_, {}, [](const auto& entry) {
       return entry.second.member_id != 0 ? kNever : entry.second.departure_time;
     });
+    finish_recording(oldest->first, oldest->second);
     writer_.close_file(oldest->second.path);
     recordings_.erase(oldest);
   }

@@ -9,7 +9,7 @@ namespace listcast::record {
 struct RecorderOptions {
   bridge::MemberOptions member;
   std::filesystem::path output_directory;
-  // How long it stays after the last visible member has left.
+  // How long it stays without a visible member.
   Duration idle_timeout{};
 };
 
@@ -19,10 +19,10 @@ class Recorder final : public bridge::LocalMember {
   // Throws as LocalMember and FileWriter do, and std::filesystem::filesystem_error.
   Recorder(io::EventLoop& loop, const RecorderOptions& options, bridge::EventHandler handle_event);
 
-  // Both throw std::runtime_error if a file cannot be written.
   void process_events(TimePoint deadline) override;
+  // Finishes every file that it can. Then throws std::runtime_error if any lacks delivered media.
   void finish_work() override;
-  bool is_finished(TimePoint now) const override { return now >= idle_end_time_; }
+  bool is_finished(TimePoint now) const override { return now >= end_time_; }
 
  private:
   struct Recording {
@@ -39,7 +39,12 @@ class Recorder final : public bridge::LocalMember {
   void on_gap(const Gap& gap) override;
   void on_track_event(TrackEvent event, const TrackInfo& track) override;
 
+  // Ends the identity's previous membership, if any.
+  MemberRecording& get_media(uint32_t member_id, std::string_view identity);
   MemberRecording* find_media(uint32_t member_id);
+  void request_keyframes(uint32_t member_id, MemberRecording& media);
+  void finish_recording(const std::string& identity, Recording& recording);
+  void report_error(const std::string& message);
   // Writes the frames that had arrived by `arrival_time`.
   void write_frames(const std::string& identity, Recording& recording, TimePoint arrival_time);
   // Creates an empty file, with a name that no other has.
@@ -48,9 +53,11 @@ class Recorder final : public bridge::LocalMember {
 
   const RecorderOptions options_;
   FileWriter writer_;
-  std::map<std::string, Recording> recordings_;  // By identity
+  std::map<std::string, Recording, std::less<>> recordings_;  // By identity
   TimePoint write_time_;
-  TimePoint idle_end_time_ = kNever;
+  TimePoint end_time_ = kNever;
+  // Why the first incomplete file is so.
+  std::string error_;
 };
 
 }  // namespace listcast::record

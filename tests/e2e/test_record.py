@@ -198,3 +198,34 @@ def test_recorder_fails_if_it_is_removed_without_the_backend(make_cluster, stack
     shutil.rmtree(cluster.get_data_directory("site-0-directory-0"))
     cluster.start_all()
     assert recorder.wait(TIMEOUT_SECONDS) == 1
+
+
+def test_recorder_of_an_empty_call_exits(cluster, stack, tmp_path):
+    assert start_recorder(stack, cluster, tmp_path, "--idle-timeout=1").wait(TIMEOUT_SECONDS) == 0
+
+
+def test_failure_of_one_file_keeps_the_held_frames_of_the_others(cluster, stack, tmp_path):
+    call, path = tmp_path.name, tmp_path / "files" / "ann.mkv"
+    start_sender(stack, cluster, tmp_path, "ann", "vp8", 20)
+    start_sender(stack, cluster, tmp_path, "bob", "vp8", 20)
+    cluster.run_command("call", "mute", call, "ann")
+    recorder = start_recorder(stack, cluster, tmp_path)
+    wait_until(lambda: path.exists() and path.stat().st_size > 0)
+    path.with_name(".ann.mkv").symlink_to("/dev/full")
+    cluster.run_command("call", "unmute", call, "ann")
+    # The copy fails once ann's first audio has been held for 1 s.
+    min_end_time = time.time() + 1
+    events = [json.loads(line) for line in recorder.stdout]
+    assert recorder.wait(TIMEOUT_SECONDS) == 1
+    file, = (event for event in events if event["event"] == "file" and event["identity"] == "bob")
+    duration = len(decode_file(file["path"], "-ac", "1", "-ar", "8000", "-f", "u8")) / 8000
+    assert file["start_time_ms"] / 1000 + duration > min_end_time - 0.3
+
+
+def test_recorder_fails_if_a_video_has_no_keyframe(cluster, stack, tmp_path):
+    options = ENCODERS["vp8"] + " -bsf:v noise=drop=key"
+    recorder = start_recorder(stack, cluster, tmp_path)
+    start_sender(stack, cluster, tmp_path, "ann", "vp8", 3, options)[1].wait(TIMEOUT_SECONDS)
+    recorder.terminate()
+    assert "no complete keyframe" in recorder.stdout.read()
+    assert recorder.wait(TIMEOUT_SECONDS) == 1

@@ -75,7 +75,7 @@ void record_packets(ByteView input) {
   for (const rtp::Codec& codec : rtp::kCodecs) {
     TimePoint now;
     record::MemberRecording recording;
-    recording.add_track({}, codec);
+    recording.add_track({.config = {codec.kind, std::string(codec.name)}});
     split_parts(input, [&](ByteView part) {
       recording.handle_packet(now += part.size() * 1ms, {.payload = part});
     });

@@ -5,10 +5,12 @@
 
 #include <algorithm>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "io/file_descriptor.h"
 #include "record/media_file.h"
+#include "record/opus_packet.h"
 
 extern "C" {
 #include <libavcodec/avcodec.h>
@@ -27,11 +29,9 @@ constexpr std::array<uint8_t, 19> kOpusHeader{'O', 'p', 'u',  's',  'H', 'e', 'a
                                               0,   0,   0x80, 0xbb, 0,   0,   0,   0,   0};
 constexpr std::array<uint8_t, 3> kOpusSilence{0xf8, 0xff, 0xfe};
 constexpr Duration kSilenceDuration = 20ms;
-// Audio is contiguous, so it may deviate this much from its time. Over half of kSilenceDuration, so
-// that jitter alone adds and drops nothing.
+// Audio is contiguous, so it may precede its time by this much. Over half of kSilenceDuration, so
+// that jitter alone adds no silence.
 constexpr Duration kMaxAudioError = 15ms;
-// A paused audio stream is filled up to this much before the other streams.
-constexpr Duration kMaxAudioLag = 2s;
 constexpr std::array<uint8_t, 4> kStartCode{0, 0, 0, 1};
 
 template <typename Object, void (*kFree)(Object**)>
@@ -46,19 +46,6 @@ template <typename Object>
 Object* check_allocation(Object* object) {
   if (object == nullptr) throw std::bad_alloc();
   return object;
-}
-
-// RFC 6716, section 3.1. Returns 0 for a malformed packet.
-Duration read_opus_duration(ByteView packet) {
-  if (packet.empty() || ((packet[0] & 3) == 3 && packet.size() < 2)) return 0s;
-  const unsigned configuration = packet[0] >> 3;
-  constexpr std::array<Duration, 4> kSilkDurations{10ms, 20ms, 40ms, 60ms};
-  const Duration frame_duration = configuration < 12   ? kSilkDurations[configuration % 4]
-                                  : configuration < 16 ? kSilkDurations[configuration % 2]
-                                                       : 2500us * (1 << configuration % 4);
-  const unsigned code = packet[0] & 3;
-  const Duration duration = frame_duration * (code == 0 ? 1 : code < 3 ? 2 : packet[1] & 0x3f);
-  return duration <= 120ms ? duration : 0s;
 }
 
 // Returns the parameter sets that precede the first slice of `frame`.
@@ -148,6 +135,9 @@ class MatroskaFile final : public MediaFile {
   void finish_file() override {
     close_file();
     sync_file(path_);
+    if (refused_labels_.empty()) return;
+    throw std::runtime_error(fmt::format("{} lacks track {:?}, because it had no valid keyframe",
+                                         path_.string(), *refused_labels_.begin()));
   }
 
  private:
@@ -189,7 +179,10 @@ class MatroskaFile final : public MediaFile {
     if (frame.codec == "opus") {
       describe_audio(*stream.parameters);
     } else if (!describe_video(frame, *stream.parameters)) {
+      refused_labels_.insert(frame.label);
       return;
+    } else {
+      refused_labels_.erase(frame.label);
     }
     streams_.push_back(std::move(stream));
   }
@@ -262,9 +255,7 @@ class MatroskaFile final : public MediaFile {
       stream.next_time = start_time + 1ms;
       return write_packet(stream, start_time, 0s, is_keyframe, data);
     }
-    const Duration duration = read_opus_duration(data);
-    if (duration > 0s && time + kMaxAudioError >= stream.next_time)
-      write_audio_packet(stream, duration, data);
+    write_audio_packet(stream, read_opus_duration(data), data);
   }
 
   void write_audio_packet(Stream& stream, Duration duration, ByteView data) {
@@ -297,6 +288,8 @@ class MatroskaFile final : public MediaFile {
   const std::string title_;
   const WallTime start_time_;
   std::vector<Stream> streams_;
+  // Of the videos that have frames, and no stream.
+  std::set<std::string> refused_labels_;
   Owner<AVFormatContext, close_output> output_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/random.h"
 #include "rtp/rtcp.h"
 
 namespace listcast::record {
@@ -12,6 +13,8 @@ constexpr uint8_t kVideo = 1;
 // A descriptor and the header of a 16x16 keyframe, and a predicted frame.
 const Bytes kKeyframe{0x10, 0x10, 0, 0, 0x9d, 0x01, 0x2a, 16, 0, 16, 0};
 const Bytes kDeltaFrame{0x10, 0x11, 0, 0};
+// One frame of 20 ms.
+const Bytes kOpusPacket{0x78};
 
 // A sender whose audio and video frames are captured together, every 20 ms.
 class MemberRecordingTest : public ::testing::Test {
@@ -20,8 +23,8 @@ class MemberRecordingTest : public ::testing::Test {
     recording_.end_membership();
     timestamp_base_ = timestamp_base;
     clock_offset_ = clock_offset;
-    recording_.add_track({1, kAudio, {TrackKind::kAudio, "opus"}}, *rtp::find_codec("opus"));
-    recording_.add_track({1, kVideo, {TrackKind::kVideo, "vp8"}}, *rtp::find_codec("vp8"));
+    recording_.add_track({1, kAudio, {TrackKind::kAudio, "opus"}});
+    recording_.add_track({1, kVideo, {TrackKind::kVideo, "vp8"}});
     needs_keyframe_ = true;
   }
 
@@ -30,14 +33,14 @@ class MemberRecordingTest : public ::testing::Test {
   }
 
   void send_payload(uint8_t track_id, Bytes payload, bool is_keyframe) {
-    in_transit_.emplace(now_ + (track_id == kVideo ? video_delay_ : 0s),
+    in_transit_.emplace(now_ + (track_id == kVideo ? video_delay_ : audio_delay_),
                         Transmission{track_id, std::move(payload), is_keyframe});
   }
 
   // Each frame ends with its capture time, in steps.
   void send_frame(uint8_t track_id, bool is_lost) {
     const bool is_keyframe = track_id == kVideo && std::exchange(needs_keyframe_, false);
-    Bytes payload = is_keyframe ? kKeyframe : kDeltaFrame;
+    Bytes payload = track_id == kAudio ? kOpusPacket : is_keyframe ? kKeyframe : kDeltaFrame;
     const int64_t step = now_.time_since_epoch() / 20ms;
     payload.insert(payload.end(), {static_cast<uint8_t>(step >> 8), static_cast<uint8_t>(step)});
     const Bytes packet = rtp::encode_packet({.has_marker = true,
@@ -48,7 +51,9 @@ class MemberRecordingTest : public ::testing::Test {
                                              .payload = payload});
     if (!is_lost) send_payload(track_id, packet, is_keyframe);
     if (!sends_reports_ || step % 25 != 0) return;
-    const uint64_t ntp_time = to_seconds(now_.time_since_epoch() + clock_offset_) * 0x1p32;
+    const Duration error = random_.draw_duration(0ms, report_jitter_) +
+                           (track_id == kVideo ? video_clock_offset_ : 0s);
+    const uint64_t ntp_time = to_seconds(now_.time_since_epoch() + clock_offset_ + error) * 0x1p32;
     const rtp::SenderReport report{timestamp_base_ + track_id, ntp_time, get_timestamp(track_id)};
     send_payload(track_id, rtp::RtcpWriter(report, "").get_datagram(), false);
   }
@@ -61,7 +66,8 @@ class MemberRecordingTest : public ::testing::Test {
            entry = in_transit_.erase(entry)) {
         const auto& [track_id, payload, is_keyframe] = entry->second;
         const PacketView packet{.track_id = track_id, .flags = {is_keyframe}, .payload = payload};
-        needs_keyframe_ |= recording_.handle_packet(now_, packet) == kVideo;
+        recording_.handle_packet(now_, packet);
+        needs_keyframe_ |= !recording_.take_keyframe_requests().empty();
       }
       for (Frame& frame : recording_.take_frames(now_ - MemberRecording::kHoldDuration)) {
         const int step = frame.data.end()[-2] << 8 | frame.data.back();
@@ -79,6 +85,22 @@ class MemberRecordingTest : public ::testing::Test {
     return skew;
   }
 
+  // Changes the delays by 10 ms per frame, as a queue does.
+  void ramp_delays(std::initializer_list<Duration*> delays, Duration change) {
+    for (int count = abs(change) / 10ms; count > 0; --count) {
+      for (Duration* delay : delays) *delay += change > 0s ? 10ms : -10ms;
+      run_for(20ms);
+    }
+  }
+
+  // The file's audio is contiguous, so a packet that overlaps its predecessor has no room.
+  void expect_complete_audio() const {
+    ASSERT_FALSE(audio_times_.empty());
+    EXPECT_EQ(audio_times_.size(), audio_times_.rbegin()->first - audio_times_.begin()->first + 1);
+    for (auto entry = audio_times_.begin(); std::next(entry) != audio_times_.end(); ++entry)
+      ASSERT_GE(std::next(entry)->second - entry->second, 20ms - 1us) << "step " << entry->first;
+  }
+
   struct Transmission {
     uint8_t track_id = 0;
     Bytes payload;
@@ -89,7 +111,11 @@ class MemberRecordingTest : public ::testing::Test {
   TimePoint now_{1s};
   uint32_t timestamp_base_ = 0;
   Duration clock_offset_{};
+  Duration video_clock_offset_{};
+  Duration report_jitter_{};
+  Duration audio_delay_{};
   Duration video_delay_{};
+  SeededRandom random_{1};
   bool sends_reports_ = true;
   bool needs_keyframe_ = true;
   std::array<uint16_t, 2> sequences_{65000, 65000};
@@ -138,26 +164,152 @@ TEST_F(MemberRecordingTest, VideoResumesAtARequestedKeyframeAfterALoss) {
   EXPECT_FALSE(video_times_.contains(100) || video_times_.contains(101));
 }
 
-TEST(FrameAssemblerTest, H264FrameIsReturnedOnlyIfAllItsFragmentsHaveArrived) {
-  // A parameter set of 320x240 in a STAP-A, and an IDR slice in three FU-As.
-  const std::vector<Bytes> payloads = {{24, 0, 8, 0x67, 0x42, 0x00, 0x1e, 0xda, 0x05, 0x07, 0xe4},
-                                       {0x7c, 0x85, 1},
-                                       {0x7c, 0x05, 2},
-                                       {0x7c, 0x45, 3}};
-  for (size_t lost_index = 0; lost_index <= payloads.size(); ++lost_index) {
-    FrameAssembler assembler(*rtp::find_codec("h264"));
-    std::optional<AssembledFrame> frame;
-    for (size_t index = 0; index < payloads.size(); ++index) {
-      if (index == lost_index) continue;
-      frame = assembler.add_packet({.has_marker = index + 1 == payloads.size(),
-                                    .sequence = static_cast<uint16_t>(index),
-                                    .timestamp = 9,
-                                    .payload = payloads[index]});
-    }
-    ASSERT_EQ(frame.has_value(), lost_index == payloads.size());
-    if (!frame) continue;
-    EXPECT_EQ(frame->data, (Bytes{0,    0,    0, 1, 0x67, 0x42, 0x00, 0x1e, 0xda, 0x05,
-                                  0x07, 0xe4, 0, 0, 0,    1,    0x65, 1,    2,    3}));
+TEST_F(MemberRecordingTest, PacketsBeforeTheirTrackEventAreRecorded) {
+  run_for(100ms);
+  recording_.add_track({1, kAudio, {TrackKind::kAudio, "opus"}});
+  recording_.add_track({1, kVideo, {TrackKind::kVideo, "vp8"}});
+  run_for(2s);
+  EXPECT_TRUE(audio_times_.contains(50));
+  EXPECT_TRUE(video_times_.contains(50));
+}
+
+TEST_F(MemberRecordingTest, PacketsAfterTheEndOfTheirTrackAreRecorded) {
+  video_delay_ = 200ms;
+  join_call(0, 0s);
+  run_for(1s);
+  recording_.remove_track(now_, kVideo);
+  run_for(2s);
+  EXPECT_TRUE(video_times_.contains(99));
+}
+
+TEST_F(MemberRecordingTest, ReportsAlignAStreamThatIsSecondsLate) {
+  for (const auto& [audio_delay, video_delay] :
+       {std::pair(0ms, 1500ms), std::pair(0ms, 8000ms), std::pair(4000ms, 0ms)}) {
+    audio_delay_ = video_delay_ = 0s;
+    in_transit_.clear();
+    join_call(random_.draw_below(UINT32_MAX), 1000h);
+    run_for(2s);
+    ramp_delays({&audio_delay_}, audio_delay);
+    ramp_delays({&video_delay_}, video_delay);
+    run_for(10s);
+    expect_complete_audio();
+    EXPECT_LT(find_largest_skew(), 30ms);
+    recording_ = {};
+    audio_times_.clear();
+    video_times_.clear();
+  }
+}
+
+class DelayedAudioTest : public MemberRecordingTest, public ::testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(SendsReports, DelayedAudioTest, ::testing::Bool());
+
+TEST_P(DelayedAudioTest, NoPacketOverlapsAnotherWhileTheDelayRisesAndFalls) {
+  sends_reports_ = GetParam();
+  join_call(0, 1000h);
+  for (const auto& [delay, duration] : {std::pair(400ms, 3s), {1500ms, 3s}, {1500ms, 20s}}) {
+    run_for(3s);
+    ramp_delays({&audio_delay_, &video_delay_}, delay);
+    run_for(duration);
+    ramp_delays({&audio_delay_, &video_delay_}, -delay);
+  }
+  run_for(3s);
+  expect_complete_audio();
+  EXPECT_LT(find_largest_skew(), sends_reports_ ? 30ms : 150ms);
+}
+
+TEST_F(MemberRecordingTest, JitterOfReportsCutsNoAudio) {
+  report_jitter_ = 100ms;
+  join_call(0, 1000h);
+  run_for(60s);
+  expect_complete_audio();
+  EXPECT_LT(find_largest_skew(), 80ms);
+  EXPECT_LT(audio_times_.rbegin()->second - 20ms * std::ssize(audio_times_), 100ms);
+}
+
+TEST_F(MemberRecordingTest, StepsOfTheSendersClockCutNoAudio) {
+  join_call(0, 1000h);
+  for (const Duration step : {Duration(0s), Duration(1h), Duration(-2s), Duration(-1h)}) {
+    clock_offset_ += step;
+    run_for(3s);
+    video_times_.clear();
+    run_for(3s);
+    EXPECT_LT(find_largest_skew(), 30ms);
+  }
+  expect_complete_audio();
+  EXPECT_LT(audio_times_.rbegin()->second - 20ms * std::ssize(audio_times_), 100ms);
+}
+
+TEST_F(MemberRecordingTest, ArrivalTimesAlignStreamsWhoseReportsAreOfDifferentClocks) {
+  video_clock_offset_ = 1h;
+  join_call(0, 1000h);
+  run_for(10s);
+  expect_complete_audio();
+  EXPECT_LT(find_largest_skew(), 30ms);
+}
+
+TEST_F(MemberRecordingTest, DeliveredMediaWithoutFramesIsReported) {
+  using ::testing::HasSubstr;
+  join_call(0, 0s);
+  run_for(2s);
+  recording_.end_membership();
+  EXPECT_THAT(recording_.list_omissions(), ::testing::IsEmpty());
+
+  const Bytes packet = rtp::encode_packet({.has_marker = true, .payload = kDeltaFrame});
+  recording_.add_track({1, 2, {TrackKind::kVideo, "av1", "slides"}});
+  recording_.add_track({1, 3, {TrackKind::kAudio, "opus", "music"}});
+  recording_.add_track({1, 4, {TrackKind::kVideo, "vp8", "screen"}});
+  for (const uint8_t track_id : {2, 4, 5})
+    recording_.handle_packet(now_, {.track_id = track_id, .payload = packet});
+  recording_.handle_packet(now_ + 2s, {.track_id = 3, .payload = kOpusPacket});
+  recording_.end_membership();
+  EXPECT_THAT(recording_.list_omissions(),
+              ::testing::UnorderedElementsAre(HasSubstr("codec \"av1\""), HasSubstr("is not RTP"),
+                                              HasSubstr("no complete keyframe"),
+                                              HasSubstr("not announced")));
+}
+
+// A parameter set of 320x240, and an IDR picture of two slices, the second in three FU-As.
+const std::vector<Bytes> kH264Payloads = {
+    {24, 0, 8, 0x67, 0x42, 0x00, 0x1e, 0xda, 0x05, 0x07, 0xe4},
+    {0x65, 9},
+    {0x7c, 0x85, 1},
+    {0x7c, 0x05, 2},
+    {0x7c, 0x45, 3}};
+const Bytes kH264Frame{0, 0, 0, 1,    0x67, 0x42, 0x00, 0x1e, 0xda, 0x05, 0x07, 0xe4, 0,
+                       0, 0, 1, 0x65, 9,    0,    0,    0,    1,    0x65, 1,    2,    3};
+
+// Sends kH264Payloads as two frames. Bit i of `marker_mask` is the marker of payload i.
+std::vector<Frame> record_h264_frames(unsigned marker_mask, size_t lost_index) {
+  MemberRecording recording;
+  recording.add_track({1, kVideo, {TrackKind::kVideo, "h264"}});
+  for (size_t index = 0; index < 2 * kH264Payloads.size(); ++index) {
+    const size_t payload_index = index % kH264Payloads.size();
+    const Bytes packet = rtp::encode_packet(
+        {.has_marker = (marker_mask >> payload_index & 1) != 0,
+         .payload_type = 96,
+         .sequence = static_cast<uint16_t>(index),
+         .timestamp = static_cast<uint32_t>(index / kH264Payloads.size() * 3000 + 9),
+         .payload = kH264Payloads[payload_index]});
+    if (index != lost_index) recording.handle_packet({}, {.track_id = kVideo, .payload = packet});
+  }
+  return recording.take_frames(kNever);
+}
+
+TEST(H264RecordingTest, FrameIsRecordedOnlyIfAllItsFragmentsHaveArrived) {
+  for (size_t lost_index = 0; lost_index < kH264Payloads.size(); ++lost_index) {
+    const std::vector<Frame> frames = record_h264_frames(0b10000, lost_index);
+    ASSERT_EQ(frames.size(), 1) << lost_index;
+    EXPECT_EQ(frames[0].data, kH264Frame);
+  }
+}
+
+TEST(H264RecordingTest, TimestampsDelimitFramesWhereverTheMarkersAre) {
+  for (const unsigned marker_mask : {0b10000, 0b10011, 0b11111, 0}) {
+    const std::vector<Frame> frames = record_h264_frames(marker_mask, SIZE_MAX);
+    // Without any marker, the last frame may be incomplete.
+    ASSERT_EQ(frames.size(), marker_mask == 0 ? 1 : 2) << marker_mask;
+    for (const Frame& frame : frames) EXPECT_EQ(frame.data, kH264Frame);
   }
 }
 
