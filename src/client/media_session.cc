@@ -460,8 +460,15 @@ void MediaSession::handle_media_record(TimePoint now, MemberId sender,
   }
   receiver_.close_cursors();
   const membership::RosterVersion version = dependencies_.directory.get_roster().version;
+  const Peer* peer = peers_.find_peer(sender);
+  const TrackMask blocked_videos = peer != nullptr ? peer->restrictions.get_blocked_videos() : 0;
   // The message may show that a local peer has resumed elsewhere.
   if (control_.handle_message(now, sender, record.payload)) handle_member_change(now);
+  // A restricted sender's track is blocked until its announcement, which a keyframe can overtake.
+  peer = peers_.find_peer(sender);
+  if (peer != nullptr && peer->is_accepted &&
+      (blocked_videos & ~peer->restrictions.get_blocked_videos()) != 0)
+    receiver_.resume_delivery(now, *peer);
   dependencies_.is_directory_changed |= dependencies_.directory.get_roster().version != version ||
                                         !dependencies_.directory.is_member();
 }

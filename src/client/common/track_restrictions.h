@@ -20,6 +20,8 @@ class TrackRestrictions {
   void restrict_tracks(Tracks& tracks);
   const Tracks& get_announced_tracks() const { return announced_tracks_; }
 
+  // A bit per track id.
+  uint16_t get_blocked_videos() const { return blocked_tracks_[1]; }
   bool blocks_packet(TrackKind kind, uint8_t track_id) const {
     return (blocked_tracks_[kind == TrackKind::kVideo] >> track_id & 1) != 0;
   }

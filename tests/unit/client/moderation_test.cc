@@ -1,4 +1,6 @@
 // The backend's mutes, and calls with hidden members.
+#include <gmock/gmock.h>
+
 #include "client/common/track_restrictions.h"
 #include "tests/unit/client/call_fixture.h"
 
@@ -47,6 +49,25 @@ class ModerationTest : public CallFixture {
 };
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ModerationTest, ::testing::Values(1));
+
+TEST_P(ModerationTest, KeyframeThatOvertakesTheAnnouncementOfAPermittedSourceIsRequestedAgain) {
+  Participant& sender = add_participant(0);
+  Participant& receiver = add_participant(1);
+  sender.core.join(now());
+  receiver.core.join(now());
+  run_for(2s);
+  update_member(sender, {.muted_sources = to_mask(TrackSource::kScreen)});
+  run_for(1s);
+  sender.uplink.loss_ratio = 1;
+  const uint8_t track_id =
+      sender.core.publish_track(now(), {TrackKind::kVideo, "vp8", "camera"}).track_id;
+  run_for(1ms);
+  sender.uplink.loss_ratio = 0;
+  sender.send_packet(track_id, 100, {.is_keyframe = true, .is_end_of_frame = true});
+  run_for(1s);
+  ASSERT_THAT(receiver.get_flow(sender, track_id).deliveries, ::testing::IsEmpty());
+  EXPECT_GT(sender.keyframe_request_count, 0);
+}
 
 TEST_P(ModerationTest, MuteStopsOneSourceAtItsSenderUntilItIsLifted) {
   Participant& sender = add_participant(0);
