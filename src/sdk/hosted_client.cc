@@ -183,7 +183,13 @@ ClientNetwork::DatagramHandler HostedClient::create_datagram_handler(Lock& lock)
 }
 
 void HostedClient::dispatch_events(Lock& lock, TimePoint start_time) {
-  while (const std::optional<client::Event> event = core_.poll_event()) {
+  while (std::optional<client::Event> event = core_.poll_event()) {
+    // A rejoin during the callback, by any thread, frees the core's copy.
+    if (auto* packet = std::get_if<client::PacketEvent>(&*event)) {
+      packet->packet.sender_identity = sender_identity_ = packet->packet.sender_identity;
+    } else if (auto* gap = std::get_if<Gap>(&*event)) {
+      gap->sender_identity = sender_identity_ = gap->sender_identity;
+    }
     invoke_listener(lock, [&](Listener& listener) { client::dispatch_event(*event, listener); });
     // One datagram or timeout can release hundreds of packets.
     if (const TimePoint now = io::read_clock(); now - start_time > kMaxMediaAge) {

@@ -101,6 +101,8 @@ class HostedClient : public std::enable_shared_from_this<HostedClient> {
   client::ClientCore core_;
   const std::string call_name_ = core_.get_call_name();
   const std::string identity_ = core_.get_identity();
+  // Of the packet or gap whose callback runs.
+  std::string sender_identity_;
 };
 
 }  // namespace listcast::sdk

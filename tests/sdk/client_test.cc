@@ -156,6 +156,21 @@ TEST(Client, DeliversNothingAfterLeaveOrDestructionInCallback) {
   EXPECT_TRUE(wait_until([&] { return count_descriptors() == initial_descriptor_count + 2; }));
 }
 
+TEST(Client, KeepsSenderIdentityValidAcrossARejoinInCallback) {
+  const std::string identity = "a-name-that-needs-heap-memory";
+  Context context(make_options());
+  Member ann(context, identity);
+  Member bob(context, "bob");
+  bob.handle_packet = [&](const PacketView& packet) {
+    if (bob.packet_count > 0) return;
+    bob.client->leave();
+    bob.client->join();
+    EXPECT_EQ(packet.sender_identity, identity);
+  };
+  ASSERT_TRUE(join_call(*bob.client) && join_call(*ann.client));
+  EXPECT_TRUE(send_until_received(ann, bob));
+}
+
 TEST(Client, LeavesWhenContextIsDestroyedFirst) {
   Context observer_context(make_options());
   const Member observer(observer_context, "observer");
