@@ -13,7 +13,7 @@ namespace listcast::gateway {
 
 // A browser's membership: connects a client core to the browser's peer connection, makes the core
 // converge to the browser's desired state, and describes the call in signaling events. Sans-I/O.
-class CallMember final : private Listener, private VideoScheduler::Receiver {
+class CallMember final : private Listener {
  public:
   class Handler {
    public:
@@ -33,20 +33,24 @@ class CallMember final : private Listener, private VideoScheduler::Receiver {
                             bool is_fatal) = 0;
   };
 
-  // All references outlive the member. `token` is the core's.
+  // All references outlive the member. `token` is the core's. `video_receiver` calls deliver_video
+  // and deliver_gap.
   CallMember(client::ClientCore& core, std::string token, webrtc::PeerConnection& connection,
              const LocalTracks& local_tracks, VideoScheduler& scheduler,
-             SourcePacketCache& source_packets, Handler& handler)
+             VideoScheduler::Receiver& video_receiver, SourcePacketCache& source_packets,
+             Handler& handler)
       : core_(core),
         connection_(connection),
         local_tracks_(local_tracks),
         source_packets_(source_packets),
         handler_(handler),
-        video_(scheduler, *this),
+        video_(scheduler, video_receiver),
         token_(std::move(token)) {}
 
   // See client::PacketSink.
   void handle_packet(TimePoint now, const PacketView& view, const Payload& storage);
+  void deliver_video(TimePoint now, const rtp::SourcePacket& packet, bool is_shed);
+  void deliver_gap(const Gap& gap);
   // Returns whether the track has accepted `payload`.
   bool send_media(TimePoint now, uint8_t track_id, ByteView payload, PacketFlags flags);
   // Throws SignalingError.
@@ -74,8 +78,6 @@ class CallMember final : private Listener, private VideoScheduler::Receiver {
   void on_data_result(const DataResult& result) override {
     handler_.send_event(DataResultEvent{result});
   }
-  void deliver_video(TimePoint now, const rtp::SourcePacket& packet, bool is_shed) override;
-  void deliver_gap(const Gap& gap) override;
 
   void dispatch_events();
 

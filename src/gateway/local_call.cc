@@ -95,8 +95,8 @@ MemberClient::MemberClient(CoreResources& resources, const std::string& token, u
                                  call_->port_->get_local_port()},
             .packet_sink = this},
            *call_->port_, resources.random),
-      member(core, token, connection, local_tracks, resources.video, resources.source_packets,
-             handler) {
+      member(core, token, connection, local_tracks, resources.video, *this,
+             resources.source_packets, handler) {
   call_->clients_.push_back(this);
   call_->input_queue_.set_has_local_receivers(call_->clients_.size() > 1);
 }
@@ -108,12 +108,25 @@ MemberClient::~MemberClient() {
   call_->timer_.wake();
 }
 
-void MemberClient::handle_packet(TimePoint now, const PacketView& packet, const Payload& storage) {
+template <typename Function>
+void MemberClient::run_guarded(Function function) {
   try {
-    member.handle_packet(now, packet, storage);
+    function();
   } catch (const std::exception&) {
     record_failure();
   }
+}
+
+void MemberClient::handle_packet(TimePoint now, const PacketView& packet, const Payload& storage) {
+  run_guarded([&] { member.handle_packet(now, packet, storage); });
+}
+
+void MemberClient::deliver_video(TimePoint now, const rtp::SourcePacket& packet, bool is_shed) {
+  run_guarded([&] { member.deliver_video(now, packet, is_shed); });
+}
+
+void MemberClient::deliver_gap(const Gap& gap) {
+  run_guarded([&] { member.deliver_gap(gap); });
 }
 
 void MemberClient::handle_timeout(TimePoint now) {

@@ -55,7 +55,7 @@ class LocalCall {
 };
 
 // One browser's client in a LocalCall.
-class MemberClient final : private client::PacketSink {
+class MemberClient final : private client::PacketSink, private VideoScheduler::Receiver {
  public:
   // All references outlive the client. `timer` calls handle_timeout. Throws SignalingError for an
   // invalid `token`.
@@ -81,6 +81,11 @@ class MemberClient final : private client::PacketSink {
   friend class LocalCall;
 
   void handle_packet(TimePoint now, const PacketView& packet, const Payload& storage) override;
+  void deliver_video(TimePoint now, const rtp::SourcePacket& packet, bool is_shed) override;
+  void deliver_gap(const Gap& gap) override;
+  // The callers of these three serve other browsers too, so an exception ends only this client.
+  template <typename Function>
+  void run_guarded(Function function);
   // Call it in a catch block.
   void record_failure();
 

@@ -6,6 +6,13 @@
 #include "io/clock.h"
 
 namespace listcast::gateway {
+namespace {
+
+constexpr size_t kMaxQueuedByteCount = 32 * http::kMaxWebSocketMessageBytes;
+// The memory of a posted task without its message.
+constexpr size_t kTaskSize = 160;
+
+}  // namespace
 
 void SignalingDispatcher::Connection::open_session(const SignalingFactory& create_signaling) const {
   thread->post_task([*this, create_signaling](GatewayCore& core) {
@@ -14,7 +21,12 @@ void SignalingDispatcher::Connection::open_session(const SignalingFactory& creat
 }
 
 void SignalingDispatcher::Connection::post_message(std::string_view message) const {
-  thread->post_task([*this, copy = std::string(message)](GatewayCore& core) {
+  // The session's rate limit applies only once the thread has taken the message.
+  const size_t byte_count = kTaskSize + message.size();
+  if ((*queued_byte_count += byte_count) > kMaxQueuedByteCount)
+    throw std::length_error(fmt::format("over {} bytes of messages wait", kMaxQueuedByteCount));
+  thread->post_task([*this, byte_count, copy = std::string(message)](GatewayCore& core) {
+    *queued_byte_count -= byte_count;
     core.handle_message(io::read_clock(), id, copy);
   });
 }

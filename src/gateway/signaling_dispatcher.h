@@ -29,12 +29,15 @@ class SignalingDispatcher {
   // The media thread's end of one WebSocket.
   struct Connection {
     void open_session(const SignalingFactory& create_signaling) const;
+    // Throws if too many bytes wait for the thread, which closes the WebSocket.
     void post_message(std::string_view message) const;
     void post_close() const;
 
     MediaThread* thread = nullptr;
     GatewayCore::SessionId id = 0;
     TimePoint open_time;
+    std::shared_ptr<std::atomic<size_t>> queued_byte_count =
+        std::make_shared<std::atomic<size_t>>();
   };
 
   // Returns the thread of the call that `first_message` names, or else any.

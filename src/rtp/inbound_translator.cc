@@ -47,8 +47,7 @@ void InboundTranslator::handle_packet(TimePoint now, Packet packet, bool starts_
     return rewriter_.shift_sequence(-1);
   }
   // The track also carries RTCP, which RFC 5761 tells apart by the payload type.
-  if (packet.payload_type >= 64 && packet.payload_type < 96)
-    packet.payload_type = codec_.payload_type;
+  if (collides_with_rtcp(packet.payload_type)) packet.payload_type = codec_.payload_type;
   if (codec_.has_parameter_sets) {
     statistics_.b_slice_count += starts_b_slice(packet.payload);
     statistics_.high_profile_count += find_h264_profile(packet.payload) > H264Profile::kBaseline;

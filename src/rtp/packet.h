@@ -37,6 +37,11 @@ inline bool is_rtcp(ByteView datagram) {
   return datagram.size() >= 2 && datagram[1] >= 192 && datagram[1] < 224;
 }
 
+// Whether a marked RTP packet of `payload_type` satisfies is_rtcp (RFC 5761, section 4).
+constexpr bool collides_with_rtcp(uint8_t payload_type) {
+  return payload_type >= 64 && payload_type < 96;
+}
+
 // The result points into `datagram`. Returns nothing for a malformed packet and for RTCP. A marked
 // packet of payload type 64 to 95 can also be valid RTCP, and is RTP if it has `expected_ssrc`.
 std::optional<Packet> parse_packet(ByteView datagram, std::optional<uint32_t> expected_ssrc = {});

@@ -10,6 +10,8 @@
 #include <set>
 #include <utility>
 
+#include "rtp/packet.h"
+
 namespace listcast::webrtc {
 namespace {
 
@@ -167,11 +169,13 @@ std::vector<PayloadFormat> read_formats(const Description& media, std::string_vi
   }
   std::array<std::optional<uint8_t>, 128> rtx_payload_types;
   for (const auto& [_, type, value] : media.list_attributes("fmtp")) {
+    if (rtp::collides_with_rtcp(parse_payload_type(type))) continue;
     parameters[parse_payload_type(type)] = value;
     if (const std::string_view original = find_parameter(value, "apt"); !original.empty())
       rtx_payload_types[parse_payload_type(original)] = parse_payload_type(type);
   }
   std::vector<PayloadFormat> formats;
+  std::optional<uint8_t> colliding_type;
   for (const std::string_view text : media.formats) {
     const uint8_t type = parse_payload_type(text);
     const auto* codec = std::ranges::find_if(rtp::kCodecs, [&](const rtp::Codec& candidate) {
@@ -181,6 +185,10 @@ std::vector<PayloadFormat> read_formats(const Description& media, std::string_vi
               equals_ignoring_case(fmt::format("{}/2", encodings[type]), candidate.rtp_map));
     });
     if (codec == rtp::kCodecs.end()) continue;
+    if (rtp::collides_with_rtcp(type)) {
+      colliding_type = type;
+      continue;
+    }
     PayloadFormat format{codec, type, rtx_payload_types[type], std::string(parameters[type])};
     if (codec->has_parameter_sets) {
       const uint16_t profile_id = read_profile_id(format.parameters);
@@ -199,6 +207,10 @@ std::vector<PayloadFormat> read_formats(const Description& media, std::string_vi
       if (red != parameters.end()) format.red_payload_type = red - parameters.begin();
     }
     formats.push_back(std::move(format));
+  }
+  if (formats.empty() && colliding_type) {
+    throw SdpError(fmt::format("payload type {} collides with RTCP; expected 0 to 63, or 96 to 127",
+                               *colliding_type));
   }
   select_h264_formats(formats);
   return formats;

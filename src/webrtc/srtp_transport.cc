@@ -39,7 +39,9 @@ void SrtpTransport::send_packets(std::span<const PaddedPacket> packets) {
     uint8_t* datagram = batch.data() + batch_size;
     packet->write_datagram(datagram, padding_size);
     if (index + 1 < packets.size()) packets[index + 1].packet->prefetch_body();
-    if (!is_protected && srtp_->protect_packet(datagram, plaintext_size) != size) {
+    // The cipher, like the peer, tells RTCP by its second byte, and adds the trailer of that kind.
+    if (!is_protected && (is_rtcp({datagram, plaintext_size}) != (packet->get_form() == kRtcp) ||
+                          srtp_->protect_packet(datagram, plaintext_size) != size)) {
       ++counters_.invalid_rtp_count;
       continue;
     }

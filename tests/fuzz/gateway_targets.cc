@@ -1,9 +1,12 @@
+#include <absl/strings/str_replace.h>
+
 #include <nlohmann/json.hpp>
 
 #include "gateway/ice_tcp_listener.h"
 #include "gateway/json_requests.h"
 #include "tests/fuzz/fuzz_target.h"
 #include "tests/support/webrtc_offer.h"
+#include "webrtc/srtp_transport.h"
 #include "webrtc/stun.h"
 
 namespace listcast::fuzz {
@@ -105,6 +108,40 @@ void forward_datagrams(ByteView input) {
   });
 }
 
+std::vector<Bytes> make_numbered_offers() {
+  return {copy_bytes(std::string("\x60\x61") + testing::kWebRtcOffer),
+          copy_bytes(std::string("\x48\x5f") + testing::kWebRtcOffer)};
+}
+
+// The first two bytes replace the payload types 96 and 97 of the offer that follows them.
+void encrypt_offered_formats(ByteView input) {
+  if (input.size() < 2) return;
+  webrtc::Offer offer;
+  try {
+    offer = webrtc::parse_offer(absl::StrReplaceAll(
+        std::string(as_text(input.subspan(2))),
+        {{"96", std::to_string(input[0] % 128)}, {"97", std::to_string(input[1] % 128)}}));
+  } catch (const webrtc::SdpError&) {
+    return;
+  }
+  webrtc::Counters counters;
+  webrtc::SrtpTransport transport([](ByteView /*batch*/, size_t /*datagram_size*/) {}, counters);
+  transport.set_keys({});
+  webrtc::Downlink downlink(std::bind_front(&webrtc::SrtpTransport::send_packets, &transport),
+                            [] { return nullptr; });
+  const Bytes keyframe{0x10, 0x10, 0, 0, 0x9d, 1, 0x2a, 16, 0, 16, 0};
+  const Bytes packet = rtp::encode_packet({true, 96, 1, 1, 1, {}, {}, keyframe});
+  TimePoint now{1h};
+  for (uint32_t ssrc = 0; const webrtc::MediaSection& section : offer.sections) {
+    if (section.formats.empty()) continue;
+    webrtc::SendStream sender(section, ssrc += 2, downlink, counters);
+    sender.send_packet(now, rtp::SourcePacket({.flags = {true, true}, .payload = packet}),
+                       *section.formats[0].codec);
+    downlink.handle_timeout(now += 100ms);
+  }
+  check_property(counters.invalid_rtp_count == 0, "every packet is encrypted");
+}
+
 std::vector<Bytes> make_streams() {
   return {{3, 0, 2, 0x80, 0x60, 0, 0, 0, 5, 1}};
 }
@@ -130,6 +167,7 @@ void read_stream(ByteView input) {
 
 [[maybe_unused]] const bool kAreRegistered =
     register_target("signaling", {make_requests, answer_request}) &&
+    register_target("offered_formats", {make_numbered_offers, encrypt_offered_formats}) &&
     register_target("ice_tcp", {make_streams, read_stream}) &&
     register_target("webrtc", {make_datagrams, forward_datagrams});
 

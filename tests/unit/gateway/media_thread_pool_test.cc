@@ -3,23 +3,43 @@
 #include <netinet/in.h>
 
 #include "cluster/generate.h"
+#include "gateway/signaling_dispatcher.h"
 #include "tests/support/private_network.h"
+#include "tests/unit/gateway/gateway_fixture.h"
 
 namespace listcast::gateway {
 namespace {
 
 using MediaThreadPoolTest = testing::PrivateNetworkTest;
 
-TEST_F(MediaThreadPoolTest, CountsOverflowsButNotWrongChecksums) {
-  const SocketAddress address = SocketAddress::from_ipv4(INADDR_LOOPBACK, 1000);
+std::shared_ptr<GatewayConfig> create_config(const SocketAddress& address) {
   SeededRandom random(1);
-  const auto config = std::make_shared<GatewayConfig>();
+  auto config = std::make_shared<GatewayConfig>();
   config->topology = std::make_shared<topology::Topology>(
       cluster::generate_cluster({.sites = {{"a", "", 1, 1}}},
                                 cluster::make_host_per_node_allocator(0x0a000001), random)
           .config);
   config->node.media_address.advertised = address;
-  const MediaThreadPool pool({config}, 1);
+  return config;
+}
+
+TEST_F(MediaThreadPoolTest, BoundsTheMessagesThatWaitForABusyThread) {
+  auto config = create_config(SocketAddress::from_ipv4(INADDR_LOOPBACK, 1000));
+  MediaThreadPool pool({config}, 1);
+  SignalingDispatcher dispatcher(pool, [&] { return config; });
+  const http::WebSocketCallbacks callbacks =
+      dispatcher.accept_json_websocket(std::make_shared<testing::MemoryWebSocket>());
+  const auto send_messages = [&](int count) {
+    for (; count > 0; --count) callbacks.handle_message(std::string(100'000, ' '));
+  };
+  for (int round = 0; round < 10; ++round)
+    pool.visit_threads([&](MediaThread&) { EXPECT_NO_THROW(send_messages(10)); });
+  pool.visit_threads([&](MediaThread&) { EXPECT_THROW(send_messages(100), std::length_error); });
+}
+
+TEST_F(MediaThreadPoolTest, CountsOverflowsButNotWrongChecksums) {
+  const SocketAddress address = SocketAddress::from_ipv4(INADDR_LOOPBACK, 1000);
+  const MediaThreadPool pool({create_config(address)}, 1);
   // Runs `send_datagrams` while the thread does not read.
   const auto count_overflows = [&](const std::function<void()>& send_datagrams) {
     pool.visit_threads([&](MediaThread&) { send_datagrams(); });

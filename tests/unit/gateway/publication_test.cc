@@ -6,7 +6,9 @@
 namespace listcast::gateway {
 namespace {
 
-class PublicationTest : public client::CallFixture, public CallMember::Handler {
+class PublicationTest : public client::CallFixture,
+                        public CallMember::Handler,
+                        public VideoScheduler::Receiver {
  protected:
   PublicationTest() {
     add_port_owner(0);
@@ -31,6 +33,8 @@ class PublicationTest : public client::CallFixture, public CallMember::Handler {
   void send_event(const Event&) override {}
   bool is_backlogged() const override { return false; }
   void handle_media_output(TimePoint, TimePoint) override {}
+  void deliver_video(TimePoint, const rtp::SourcePacket&, bool) override {}
+  void deliver_gap(const Gap&) override {}
   void handle_joined() override {}
   void handle_left() override {}
   void handle_state(const std::string&) override {}
@@ -56,7 +60,7 @@ TEST_P(PublicationTest, SenderReportBehindAFrameOfASlowSourceDiscardsNothing) {
   client::Participant& sender = participants_[0];
   VideoScheduler scheduler;
   SourcePacketCache source_packets;
-  CallMember member(sender.core, "", browser_.connection, tracks_, scheduler, source_packets,
+  CallMember member(sender.core, "", browser_.connection, tracks_, scheduler, *this, source_packets,
                     *this);
   for (int index = 0; index < 20; ++index) {
     member.send_media(now(), 0, Bytes(300), {index == 0, true});

@@ -41,6 +41,17 @@ TEST(SdpTest, ErrorsNameTheDefect) {
   }
 }
 
+TEST(SdpTest, PayloadTypesThatCollideWithRtcpAreNeverSelected) {
+  const auto parse_with = [](const char* original, const char* replacement) {
+    return parse_offer(absl::StrReplaceAll(testing::kWebRtcOffer, {{original, replacement}}));
+  };
+  EXPECT_THAT([&] { parse_with("96", "72"); },
+              ::testing::ThrowsMessage<SdpError>(HasSubstr("payload type 72")));
+  EXPECT_FALSE(parse_with("97", "95").sections[1].formats.at(0).rtx_payload_type);
+  // The gateway does not use VP9.
+  EXPECT_EQ(parse_with("98", "64").sections[0].formats.size(), 1);
+}
+
 std::string append_video_section(const std::vector<std::string>& h264_parameters) {
   std::string types;
   std::string attributes;

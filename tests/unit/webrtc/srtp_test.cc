@@ -6,6 +6,7 @@
 #include "base/random.h"
 #include "rtp/rtcp.h"
 #include "webrtc/srtp_backend.h"
+#include "webrtc/srtp_transport.h"
 
 namespace listcast::webrtc {
 namespace {
@@ -20,6 +21,23 @@ Bytes protect_packet(SrtpBackend& backend, Bytes packet) {
 Bytes unprotect_packet(SrtpBackend& backend, Bytes datagram) {
   datagram.resize(backend.unprotect_packet(datagram));
   return datagram;
+}
+
+// Its trailer as RTCP would be longer than the room that the batch has for it.
+TEST(SrtpTransportTest, RtpThatResemblesRtcpNeverReachesTheCipher) {
+  Counters counters;
+  Bytes output;
+  SrtpTransport transport(
+      [&](ByteView batch, size_t /*datagram_size*/) { output.assign(batch.begin(), batch.end()); },
+      counters);
+  transport.set_keys({});
+  const SharedPacket packet = OutgoingPacket::create_copy(
+      OutgoingPacket::Form::kRtp, rtp::encode_packet({.has_marker = true, .payload_type = 72}));
+  transport.send_packets(std::array{PaddedPacket{packet.get()}});
+  EXPECT_EQ(counters.invalid_rtp_count, 1);
+  // The last byte is that of the SRTCP index.
+  transport.send_packet(rtp::RtcpWriter(1, "").get_datagram());
+  EXPECT_EQ(output.back(), 1);
 }
 
 class SrtpOracleTest : public ::testing::TestWithParam<uint64_t> {
