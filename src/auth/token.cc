@@ -19,6 +19,10 @@ namespace {
 constexpr double kMaxUnixTime = 8e9;
 // Overrides `iat`.
 constexpr const char* kPreciseIssueClaim = "precise_iat";
+// See estimate_backdating.
+constexpr Duration kMaxBackdating = 5s;
+// Of a time in whole seconds.
+constexpr Duration kTruncationError = 999ms;
 constexpr Duration kWebhookTokenLifetime = 5min;
 // Indexed by TrackSource.
 constexpr std::array<std::string_view, 4> kLiveKitSourceNames = {
@@ -188,30 +192,41 @@ TokenClaims read_livekit_claims(const nlohmann::json& payload) {
   if (!read_grant(video, "roomJoin", false))
     throw TokenError("token lacks the grant 'video.roomJoin'");
   const SourceMask sources = read_sources(video, "canPublishSources", kLiveKitSourceNames);
-  TokenClaims claims{
-      .call = read_name(video, "room"),
-      .grants = {.can_publish = read_grant(video, "canPublish", true),
-                 .can_subscribe = read_grant(video, "canSubscribe", true),
-                 // To LiveKit, an empty list is no restriction.
-                 .publish_sources = sources != 0 ? sources : kAllSources,
-                 .data_override = read_optional_grant(video, "canPublishData"),
-                 .can_update_profile = read_grant(video, "canUpdateOwnMetadata", false),
-                 .is_hidden = read_grant(video, "hidden", false)},
-      .profile = read_profile(payload)};
+  return {.call = read_name(video, "room"),
+          .grants = {.can_publish = read_grant(video, "canPublish", true),
+                     .can_subscribe = read_grant(video, "canSubscribe", true),
+                     // To LiveKit, an empty list is no restriction.
+                     .publish_sources = sources != 0 ? sources : kAllSources,
+                     .data_override = read_optional_grant(video, "canPublishData"),
+                     .can_update_profile = read_grant(video, "canUpdateOwnMetadata", false),
+                     .is_hidden = read_grant(video, "hidden", false)},
+          .profile = read_profile(payload)};
+}
+
+void read_times(const nlohmann::json& payload, TokenClaims& claims) {
+  claims.expiry = std::chrono::floor<std::chrono::seconds>(read_time(payload, "exp"));
   // LiveKit's SDKs write the time of issue as `nbf`, or else 0.
-  if (payload.contains("nbf") && read_time(payload, "nbf") != WallTime())
+  if (is_livekit_payload(payload) && payload.contains("nbf") &&
+      read_time(payload, "nbf") != WallTime()) {
     claims.issue_time = read_time(payload, "nbf");
-  return claims;
+    claims.issue_time_error = kMaxBackdating + kTruncationError;
+  }
+  if (payload.contains("iat")) {
+    claims.issue_time = read_time(payload, "iat");
+    claims.issue_time_error =
+        claims.issue_time->time_since_epoch() % 1s == 0s ? kTruncationError : Duration{};
+  }
+  if (payload.contains(kPreciseIssueClaim)) {
+    claims.issue_time = read_time(payload, kPreciseIssueClaim);
+    claims.issue_time_error = {};
+  }
 }
 
 TokenClaims read_claims(const nlohmann::json& payload) {
   TokenClaims claims =
       is_livekit_payload(payload) ? read_livekit_claims(payload) : read_listcast_claims(payload);
   claims.identity = read_name(payload, "sub");
-  claims.expiry = std::chrono::floor<std::chrono::seconds>(read_time(payload, "exp"));
-  for (const char* claim : {"iat", kPreciseIssueClaim}) {
-    if (payload.contains(claim)) claims.issue_time = read_time(payload, claim);
-  }
+  read_times(payload, claims);
   return claims;
 }
 
@@ -325,15 +340,28 @@ TokenResult parse_token(std::string_view token) {
   }
 }
 
+Duration estimate_backdating(Duration lifetime) {
+  return lifetime % 1min == kMaxBackdating ? kMaxBackdating : Duration{};
+}
+
 ServiceGrants verify_service_token(const std::vector<cluster::TokenKey>& keys,
-                                   std::string_view token, WallTime now) {
+                                   std::string_view token, WallTime now, Duration max_lifetime) {
   const nlohmann::json payload = verify_payload(keys, token, now).first;
   if (!is_livekit_payload(payload)) throw TokenError("token lacks LiveKit's claim 'video'");
-  if (const WallTime expiry = read_time(payload, "exp"); expiry <= now)
-    throw TokenError(describe_expiry(expiry, now));
   const nlohmann::json& video = payload["video"];
-  return {read_grant(video, "roomCreate", false), read_grant(video, "roomList", false),
-          read_grant(video, "roomAdmin", false) ? read_text(video, "room") : ""};
+  TokenClaims claims{.call = read_text(video, "room"), .identity = read_text(payload, "sub")};
+  read_times(payload, claims);
+  if (claims.expiry <= now) throw TokenError(describe_expiry(claims.expiry, now));
+  ServiceGrants grants{read_grant(video, "roomCreate", false), read_grant(video, "roomList", false),
+                       read_grant(video, "roomAdmin", false) ? claims.call : ""};
+  if (claims.issue_time)
+    grants.backdating = estimate_backdating(claims.expiry - *claims.issue_time);
+  if (is_valid_name(claims.call) && is_valid_name(claims.identity)) {
+    // A longer token would outlast its revocation.
+    check_lifetime(claims, now, max_lifetime);
+    grants.member = std::move(claims);
+  }
+  return grants;
 }
 
 std::string create_webhook_token(const cluster::TokenKey& key, std::string_view body,

@@ -37,6 +37,8 @@ struct TokenClaims {
   std::optional<WallTime> issue_time;
   // The member's profile at its join.
   Profile profile;
+  // The token may have been issued this much after `issue_time`. create_token ignores it.
+  Duration issue_time_error{};
 };
 
 // Holds either `claims` or an `error` that names the cause.
@@ -64,18 +66,26 @@ TokenResult verify_token(const std::vector<cluster::TokenKey>& keys, std::string
 // Reads the claims without checking the signature or the expiry, as a client does.
 TokenResult parse_token(std::string_view token);
 
+// LiveKit's Ruby SDK writes an `nbf` that is 5 s early, so a `lifetime` from `nbf` to `exp` that
+// exceeds whole minutes by that time suggests it. Returns that time, or 0.
+Duration estimate_backdating(Duration lifetime);
+
 // What a LiveKit token lets its bearer do with the RoomService.
 struct ServiceGrants {
   bool can_create_calls = false;
   bool can_list_calls = false;
   // The call whose members it may read and change, or empty.
   std::string administered_call;
+  // If it names a call and an identity, a kick revokes it. Only those and the times are set.
+  std::optional<TokenClaims> member;
+  // See estimate_backdating.
+  Duration backdating{};
 };
 
 // Throws std::invalid_argument with the cause, unless one of `keys` has signed `token` and it is
-// valid at `now`.
+// valid at `now`. `max_lifetime` applies only to a member's token.
 ServiceGrants verify_service_token(const std::vector<cluster::TokenKey>& keys,
-                                   std::string_view token, WallTime now);
+                                   std::string_view token, WallTime now, Duration max_lifetime);
 
 // Returns the JWT with which LiveKit's SDKs verify a webhook request.
 std::string create_webhook_token(const cluster::TokenKey& key, std::string_view body, WallTime now);

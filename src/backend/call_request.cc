@@ -8,6 +8,7 @@
 
 #include "backend/update_format.h"
 #include "cluster/key_roles.h"
+#include "directory/revocation.h"
 #include "io/clock.h"
 #include "membership/placement.h"
 #include "membership/protocol.h"
@@ -47,6 +48,13 @@ std::string send_to_node(const admin::AdminClient& client, const directory::Admi
     if (is_update) query["digest"] = compute_body_digest(body);
     response =
         client.send_request(Method::kPost, is_update ? route->path : "/v1/kick", query, body);
+  } else if (request.action == Action::kCheckToken) {
+    response = client.send_request(Method::kGet, kTokenCheckPath,
+                                   {{"call", request.call_name},
+                                    {"identity", request.identity},
+                                    {"issue_ms", std::to_string(request.token.issue_ms())},
+                                    {"expiry_ms", std::to_string(request.token.expiry_ms())}});
+    if (response.status == 404) throw HttpError(503, "release 0.6.0 cannot check a token");
   } else {
     response =
         client.send_request(request.action == Action::kEnd ? Method::kDelete : Method::kGet,
@@ -85,7 +93,7 @@ std::string send_to_replica(const DirectoryAdmin& directory, const directory::Ad
         indexes.push_back(index);
         continue;
       }
-      is_change_sent = request.action != Action::kShow;
+      is_change_sent = request.action != Action::kShow && request.action != Action::kCheckToken;
       return send_to_node(directory.make_client(index, kCallRequestTimeout), request, query);
     } catch (const HttpError& error) {
       const int status = error.get_status();
@@ -106,10 +114,15 @@ std::string send_to_replica(const DirectoryAdmin& directory, const directory::Ad
                               fmt::join(failures, "\n  ")));
 }
 
-void wait_for_next_issue_time() {
+Duration read_backdating(const nlohmann::json& roster) {
+  const auto field = roster.find(kWholeSecondTokenField);
+  return field != roster.end() && field->is_number_unsigned() ? 1s * field->get<uint8_t>() : 0s;
+}
+
+void wait_for_next_issue_time(Duration backdating) {
   const WallTime now = io::read_wall_clock();
   std::this_thread::sleep_for(std::chrono::floor<std::chrono::seconds>(now) + 1s - now +
-                              kIssueTimeMargin);
+                              backdating + kIssueTimeMargin);
 }
 
 }  // namespace
@@ -139,7 +152,8 @@ nlohmann::json send_call_request(const DirectoryAdmin& directory,
   nlohmann::json roster = nlohmann::json::parse(send_to_replica(directory, request, {}), nullptr,
                                                 /*allow_exceptions=*/false);
   if (!roster.is_object()) throw HttpError(502, "the directory's answer is no roster");
-  if (roster.erase(kWholeSecondTokenField) > 0) wait_for_next_issue_time();
+  const Duration backdating = read_backdating(roster);
+  if (roster.erase(kWholeSecondTokenField) > 0) wait_for_next_issue_time(backdating);
   return roster;
 }
 
@@ -152,10 +166,26 @@ membership::Roster fetch_roster(const DirectoryAdmin& directory,
 }
 
 void kick_with_whole_second_tokens(const DirectoryAdmin& directory, const std::string& call_name,
-                                   const std::string& identity) {
+                                   const std::string& identity, Duration backdating) {
   // A kick of a non-member throws, and revokes too.
-  const absl::Cleanup wait = wait_for_next_issue_time;
-  send_to_replica(directory, {Action::kKick, call_name, identity}, {});
+  const absl::Cleanup wait = [&] { wait_for_next_issue_time(backdating); };
+  const std::string body = send_to_replica(directory, {Action::kKick, call_name, identity}, {});
+  backdating =
+      std::max(backdating,
+               read_backdating(nlohmann::json::parse(body, nullptr, /*allow_exceptions=*/false)));
+}
+
+bool is_token_revoked(const DirectoryAdmin& directory, const auth::TokenClaims& claims) {
+  try {
+    send_to_replica(
+        directory,
+        {Action::kCheckToken, claims.call, claims.identity, {}, directory::get_token_times(claims)},
+        {});
+    return false;
+  } catch (const HttpError& error) {
+    if (error.get_status() != 409) throw;
+    return true;
+  }
 }
 
 }  // namespace listcast::backend

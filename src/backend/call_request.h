@@ -41,14 +41,20 @@ nlohmann::json send_call_request(const DirectoryAdmin& directory,
 membership::Roster fetch_roster(const DirectoryAdmin& directory,
                                 const directory::AdminRequest& request);
 
-// Set in the admin API's answer to a kick. See AdminResult::has_whole_second_token.
+// Set in the admin API's answer to a kick if AdminResult::has_whole_second_token is. Its value is
+// `token_backdating` in seconds, or `true` from release 0.6.0.
 inline constexpr const char* kWholeSecondTokenField = "has_whole_second_token";
 
-// A kick for a backend whose tokens have their issue time in whole seconds, as LiveKit's do. It
-// returns or throws once a token that is minted then counts as later. send_call_request does that
-// if the member's token shows the need.
+// A kick for a backend whose tokens have their issue time in whole seconds, as LiveKit's do, and
+// `backdating` early. It returns or throws once a token that is minted then counts as later.
+// send_call_request does that if the member's token shows the need.
 void kick_with_whole_second_tokens(const DirectoryAdmin& directory, const std::string& call_name,
-                                   const std::string& identity);
+                                   const std::string& identity, Duration backdating);
+
+inline constexpr const char* kTokenCheckPath = "/v1/token-check";
+
+// Asks a replica of the token's call. Throws like send_call_request.
+bool is_token_revoked(const DirectoryAdmin& directory, const auth::TokenClaims& claims);
 
 // Throws http::HttpError unless `response` has a success status and a protobuf `Message`.
 template <typename Message>

@@ -64,7 +64,7 @@ api::TrackInfo describe_track(const Member& member, const membership::TrackSumma
   info.set_type(track.is_video ? api::VIDEO : api::AUDIO);
   info.set_name(track.label);
   info.set_source(livekit::get_label_source(track.label));
-  info.set_muted(track.is_muted || (member.get_blocked_sources() & to_mask(source)) != 0);
+  info.set_muted(track.is_muted || (member.get_undelivered_sources() & to_mask(source)) != 0);
   return info;
 }
 
@@ -171,21 +171,25 @@ class RoomService {
       const api::RoomParticipantIdentity& request) const {
     require_admin_grant(request.room());
     spdlog::info("the RoomService kicks {:?} from call {:?}", request.identity(), request.room());
-    kick_with_whole_second_tokens(directory_, request.room(), request.identity());
+    kick_with_whole_second_tokens(directory_, request.room(), request.identity(),
+                                  grants_.backdating);
     return {};
   }
 
   api::MuteRoomTrackResponse mute_track(const api::MuteRoomTrackRequest& request) const {
     require_admin_grant(request.room());
-    const membership::TrackSummary track = find_track(request);
+    const auto [member_id, track] = find_track(request);
     directory::MemberUpdate update;
     (request.muted() ? update.muted_sources : update.unmuted_sources) = to_mask(
         classify_source(track.is_video ? TrackKind::kVideo : TrackKind::kAudio, track.label));
     const Roster roster = fetch_roster(
         directory_, {Action::kUpdateMember, request.room(), request.identity(), {update}});
+    // The roster may have later changes, such as the member's leave.
+    const Member updated{.id = member_id, .muted_sources = update.muted_sources};
+    const Member* member = roster.find_member(member_id);
     api::MuteRoomTrackResponse response;
     *response.mutable_track() =
-        describe_track(get_member(roster, request.identity()), {track.label, track.is_video});
+        describe_track(member != nullptr ? *member : updated, {track.label, track.is_video});
     return response;
   }
 
@@ -206,8 +210,13 @@ class RoomService {
     }
     const Roster roster = fetch_roster(
         directory_, {Action::kUpdateMember, request.room(), request.identity(), {update}});
-    return describe_participant(get_member(roster, request.identity()),
-                                read_tracks(directory_, roster));
+    if (const Member* member = roster.find_identity(request.identity()))
+      return describe_participant(*member, read_tracks(directory_, roster));
+    // The update is saved, and the member has left since.
+    api::ParticipantInfo participant;
+    participant.set_identity(request.identity());
+    participant.set_state(api::ParticipantInfo::DISCONNECTED);
+    return participant;
   }
 
   api::SendDataResponse send_message(const api::SendDataRequest& request) const {
@@ -246,7 +255,8 @@ class RoomService {
                   fmt::format("roomAdmin for room {:?}", call_name));
   }
 
-  membership::TrackSummary find_track(const api::MuteRoomTrackRequest& request) const {
+  std::pair<MemberId, membership::TrackSummary> find_track(
+      const api::MuteRoomTrackRequest& request) const {
     const Roster roster = fetch_roster(directory_, {Action::kShow, request.room()});
     const MemberId member_id = get_member(roster, request.identity()).id;
     const std::optional<livekit::TrackKey> key = livekit::parse_track_sid(request.track_sid());
@@ -254,11 +264,11 @@ class RoomService {
       // This label shows the kind, so a mute needs no answer from the member.
       if (const api::TrackSource source = livekit::get_label_source(key->label);
           source != api::UNKNOWN) {
-        return {key->label, source == api::CAMERA || source == api::SCREEN_SHARE};
+        return {member_id, {key->label, source == api::CAMERA || source == api::SCREEN_SHARE}};
       }
       CallTracks tracks = read_tracks(directory_, roster);
       for (const membership::TrackSummary& track : tracks[member_id].tracks) {
-        if (track.label == key->label) return track;
+        if (track.label == key->label) return {member_id, track};
       }
     }
     throw HttpError(
@@ -306,10 +316,30 @@ const MethodHandler& get_handler(std::string_view method) {
   throw TwirpError("unimplemented", fmt::format("Listcast does not implement {:?}", method));
 }
 
-auth::ServiceGrants read_grants(const std::vector<cluster::TokenKey>& keys,
+void reject_revoked_token(const DirectoryAdmin& directory, const auth::TokenClaims& claims) {
+  if (!is_token_revoked(directory, claims)) return;
+  throw TwirpError("unauthenticated",
+                   "invalid_token: " + describe_refusal(membership::RefusalReason::kInvalidToken));
+}
+
+void check_join_token(const DirectoryAdmin& directory, const std::vector<cluster::TokenKey>& keys,
+                      const std::string& text) {
+  const auth::TokenResult token = auth::verify_token(
+      keys, text, io::read_wall_clock(), directory.cluster->directory.max_token_lifetime);
+  if (token.claims) return reject_revoked_token(directory, *token.claims);
+  throw TwirpError(
+      "unauthenticated",
+      fmt::format("{}: {}", token.is_expired ? "token_expired" : "invalid_token", token.error));
+}
+
+auth::ServiceGrants read_grants(const DirectoryAdmin& directory,
+                                const std::vector<cluster::TokenKey>& keys,
                                 const std::string& token) {
   try {
-    return auth::verify_service_token(keys, token, io::read_wall_clock());
+    auth::ServiceGrants grants = auth::verify_service_token(
+        keys, token, io::read_wall_clock(), directory.cluster->directory.max_token_lifetime);
+    if (grants.member) reject_revoked_token(directory, *grants.member);
+    return grants;
   } catch (const std::invalid_argument& error) {
     throw TwirpError("unauthenticated", error.what());
   }
@@ -335,17 +365,12 @@ http::HttpResponse make_twirp_error(std::string_view code, const std::string& me
 http::HttpResponse run_twirp_request(const DirectoryAdmin& directory,
                                      const std::vector<cluster::TokenKey>& keys,
                                      const TwirpRequest& request) {
-  if (request.method == kCheckTokenMethod) {
-    const auth::TokenResult token =
-        auth::verify_token(keys, request.token, io::read_wall_clock(),
-                           directory.cluster->directory.max_token_lifetime);
-    if (token.claims) return {.body = "{}", .content_type = "application/json"};
-    return make_twirp_error(
-        "unauthenticated",
-        fmt::format("{}: {}", token.is_expired ? "token_expired" : "invalid_token", token.error));
-  }
   try {
-    const RoomService service(directory, read_grants(keys, request.token));
+    if (request.method == kCheckTokenMethod) {
+      check_join_token(directory, keys, request.token);
+      return {.body = "{}", .content_type = "application/json"};
+    }
+    const RoomService service(directory, read_grants(directory, keys, request.token));
     return get_handler(request.method)(service, request);
   } catch (const TwirpError& error) {
     return make_twirp_error(error.code, error.what());

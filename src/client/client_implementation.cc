@@ -512,7 +512,7 @@ bool ClientCore::Implementation::adopt_roster(TimePoint now) {
   if (!std::exchange(current_->is_joined, true) && delivered_target_bit_rate_ != kUnlimitedBitRate)
     events_.push_event(TargetBitRate{kUnlimitedBitRate});
   const membership::Member* member = directory.get_roster().find_member(directory.get_member_id());
-  settings.tracks.set_blocked_sources(member != nullptr ? member->get_blocked_sources() : 0);
+  settings.tracks.set_blocked_sources(member != nullptr ? member->get_undelivered_sources() : 0);
   current_->media_session->apply_roster(now);
   roster = to_public_roster(directory.get_roster(), directory.get_member_id());
   return true;

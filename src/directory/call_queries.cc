@@ -67,7 +67,8 @@ AdminResult make_admin_result(Operation::Kind kind, const OperationResult& resul
   return {is_found ? Status::kSaved : Status::kNotFound,
           std::move(roster),
           {},
-          result.has_whole_second_token};
+          result.has_whole_second_token,
+          result.token_backdating};
 }
 
 const proto::CallValue* find_instance(NodeContext& context, const std::string& call_name,

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "base/assert.h"
 #include "directory/call_events.h"
 #include "directory/moderation.h"
+#include "directory/profile_decisions.h"
 #include "membership/protocol.h"
 #include "membership/roster_codec.h"
 
@@ -64,7 +66,13 @@ OperationResult CallRecord::apply_operation(const Operation& operation) {
     last_reason_ = RemovalReason::kExpired;
     end_call();
   }
+  if (!is_active(get_value()) && has_decisions(get_value()) &&
+      !retains_decisions(get_value(), get_unrecorded_age())) {
+    begin_change();
+    erase_decisions(value_);
+  }
   OperationResult result = dispatch_operation(operation);
+  if (operation.kind == Kind::kEnd && result.is_change) erase_decisions(value_);
   if (!had_members || !get_value().members().empty()) return result;
   const membership::CallSettings& settings = get_roster().settings;
   if (settings.is_created() && operation.kind != Kind::kEnd) {
@@ -73,6 +81,23 @@ OperationResult CallRecord::apply_operation(const Operation& operation) {
     end_call();
   }
   return result;
+}
+
+uint64_t CallRecord::find_applied_round(uint64_t node_name_hash) const {
+  const auto& rounds = base_->applied_rounds();
+  const auto round =
+      std::ranges::find(rounds, node_name_hash, &proto::AppliedRound::node_name_hash);
+  return round != rounds.end() ? round->ballot_counter() : 0;
+}
+
+void CallRecord::set_applied_round(uint64_t node_name_hash) {
+  LISTCAST_ASSERT(is_changed_);
+  auto& rounds = *value_.mutable_applied_rounds();
+  const auto entry =
+      std::ranges::find(rounds, node_name_hash, &proto::AppliedRound::node_name_hash);
+  proto::AppliedRound& round = entry != rounds.end() ? *entry : *rounds.Add();
+  round.set_node_name_hash(node_name_hash);
+  round.set_ballot_counter(version_);
 }
 
 bool CallRecord::restore_call(int64_t backup_time_ms, bool keeps_members) {
@@ -177,6 +202,7 @@ ValuePointer CallRecord::build_value() {
   erase_expired_revocations(value_, clock_);
   erase_old_departures(value_);
   membership::Roster& roster = get_roster();
+  erase_excess_profiles(value_, roster);
   roster.call_name = call_name_;
   roster.call_id = CallId{value_.call_id()};
   roster.version = version_;
@@ -186,7 +212,7 @@ ValuePointer CallRecord::build_value() {
       member->join_time_s = secret.join_ms() / 1000;
   }
   value_.set_has_room_state(roster.settings != membership::CallSettings{} ||
-                            !value_.moderations().empty() || !value_.blob().empty() ||
+                            has_decisions(value_) || !value_.blob().empty() ||
                             std::ranges::any_of(roster.members, has_room_state));
   value_.set_roster(encode_roster(roster));
   value_.set_version(version_);
@@ -222,11 +248,6 @@ proto::MemberSecret& CallRecord::edit_member(uint64_t incarnation) {
 }
 
 OperationResult CallRecord::apply_removal(const Operation& operation) {
-  if (operation.requester != 0 && (std::ranges::count(get_value().departures(), operation.requester,
-                                                      &proto::Departure::request_nonce) > 0 ||
-                                   has_update_nonce(operation))) {
-    return {Status::kSaved};
-  }
   const auto is_selected = [&](const Member& member) {
     if (operation.kind == Kind::kKick) return member.identity == operation.member.identity;
     if (operation.kind == Kind::kRetireTokenKey) {
@@ -243,13 +264,8 @@ OperationResult CallRecord::apply_removal(const Operation& operation) {
   }
   if (selected.empty()) {
     if (operation.kind == Kind::kKick) return kick_non_member(operation);
-    if (operation.kind != Kind::kEnd || !is_active(get_value()))
-      return {Status::kRefused, RefusalReason::kNotMember};
-    begin_change();
-    last_reason_ = RemovalReason::kCallEnded;
-    end_call();
-    add_update_nonce(operation);
-    return {.status = Status::kSaved, .is_change = true};
+    if (operation.kind == Kind::kEnd) return end_call_without_members();
+    return {Status::kRefused, RefusalReason::kNotMember};
   }
   const RemovalReason reason = operation.kind == Kind::kKick  ? RemovalReason::kKicked
                                : operation.kind == Kind::kEnd ? RemovalReason::kCallEnded
@@ -262,10 +278,25 @@ OperationResult CallRecord::apply_removal(const Operation& operation) {
       revoke_tokens(value_, hash_identity(operation.member.identity), secret.token(), clock_);
       const int64_t issue_ms = secret.token().issue_ms();
       result.has_whole_second_token = issue_ms != 0 && issue_ms % 1000 == 0;
+      result.token_backdating =
+          auth::estimate_backdating(1ms * (secret.token().expiry_ms() - issue_ms));
     }
   }
-  for (const MemberId id : selected) remove_member(id, reason, operation.requester);
+  for (const MemberId id : selected) remove_member(id, reason);
   return result;
+}
+
+OperationResult CallRecord::end_call_without_members() {
+  if (!is_active(get_value())) {
+    // apply_operation erases the decisions that have outlasted the call.
+    const bool is_change = has_decisions(get_value());
+    if (is_change) begin_change();
+    return {Status::kRefused, RefusalReason::kNotMember, is_change};
+  }
+  begin_change();
+  last_reason_ = RemovalReason::kCallEnded;
+  end_call();
+  return {.status = Status::kSaved, .is_change = true};
 }
 
 // A member could otherwise escape its kick by leaving, and join again with the same token.
@@ -297,10 +328,10 @@ void CallRecord::end_call() {
   add_event(CallEvent::Type::kCallEnded, nullptr, value_.start_ms(), value_.earliest_start_ms());
   get_roster().settings = {};
   value_.clear_scheduled_end_ms();
-  value_.clear_moderations();
+  if (!retains_decisions(value_, 0s)) erase_decisions(value_);
 }
 
-void CallRecord::remove_member(MemberId id, RemovalReason reason, uint64_t request_nonce) {
+void CallRecord::remove_member(MemberId id, RemovalReason reason) {
   begin_change();
   membership::Roster& roster = get_roster();
   auto& secrets = *value_.mutable_members();
@@ -313,6 +344,7 @@ void CallRecord::remove_member(MemberId id, RemovalReason reason, uint64_t reque
   }
   const Member* member = roster.find_member(id);
   const membership::Locators locators = member ? member->locators : membership::Locators{};
+  if (member != nullptr) record_departed_profile(value_, *member);
   std::erase_if(roster.members, [&](const Member& other) { return other.id == id; });
   if (roster.removals.size() < kMaxCallSize) roster.removals.push_back({id, reason});
   if (secret == secrets.end()) return;
@@ -323,7 +355,6 @@ void CallRecord::remove_member(MemberId id, RemovalReason reason, uint64_t reque
     *departure.mutable_token() = secret->token();
   departure.set_member_id(to_integer(id));
   departure.set_reason(to_integer(reason));
-  departure.set_request_nonce(request_nonce);
   if (reason != RemovalReason::kLeft) {
     proto::MemberSecret& removed = *departure.mutable_removed_member();
     removed.set_member_id(secret->member_id());

@@ -40,6 +40,10 @@ class CallRecord {
 
   // Leaves OperationResult::commit unset.
   OperationResult apply_operation(const Operation& operation);
+  // Returns the ballot counter of the node's AppliedRound in the base, or 0.
+  uint64_t find_applied_round(uint64_t node_name_hash) const;
+  // Makes this version that round. It follows a change.
+  void set_applied_round(uint64_t node_name_hash);
   // For the base of an active call, from a backup that was current at `backup_time_ms` or at its
   // latest change. Returns false if its roster cannot be decoded.
   bool restore_call(int64_t backup_time_ms, bool keeps_members);
@@ -64,14 +68,14 @@ class CallRecord {
   OperationResult apply_refresh(const Operation& operation);
   OperationResult apply_repeated_refresh(const Operation& operation);
   OperationResult apply_removal(const Operation& operation);
+  OperationResult end_call_without_members();
   OperationResult kick_non_member(const Operation& operation);
 
   OperationResult apply_profile_update(const Operation& operation);
   OperationResult apply_backend_update(const Operation& operation);
-  bool has_update_nonce(const Operation& operation) const;
-  void add_update_nonce(const Operation& operation);
-  // Both change nothing unless they return kNone.
+  // All three change nothing unless they return kNone.
   membership::RefusalReason update_member(const Operation& operation);
+  membership::RefusalReason unmute_non_member(const Operation& operation);
   membership::RefusalReason update_call(const Operation& operation);
   // Returns why the roster cannot have `member` in place of the one with its identity, or kNone.
   membership::RefusalReason check_member(const membership::Member& member);
@@ -80,7 +84,7 @@ class CallRecord {
   void start_call();
   void schedule_end(uint32_t timeout_s);
   void end_call();
-  void remove_member(MemberId id, membership::RemovalReason reason, uint64_t request_nonce);
+  void remove_member(MemberId id, membership::RemovalReason reason);
   // Returns the time of the event. `member` is null for the end of the call, which has the reason
   // and the end times of the latest removal. See proto::CallEvent for the start times.
   int64_t add_event(CallEvent::Type type, const membership::Member* member, int64_t start_ms = 0,

@@ -24,6 +24,8 @@ struct MemberUpdate {
   ProfileUpdate profile;
   SourceMask muted_sources = 0;
   SourceMask unmuted_sources = 0;
+
+  friend bool operator==(const MemberUpdate&, const MemberUpdate&) = default;
 };
 
 // See membership::CallSettings.

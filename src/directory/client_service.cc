@@ -295,6 +295,8 @@ std::optional<ClientService::Refusal> ClientService::read_token(const Request& r
   operation.member.grants = claims->grants;
   operation.member.profile = claims->profile;
   operation.token = get_token_times(*claims);
+  operation.issue_time_error = claims->issue_time_error;
+  operation.token_hash = static_cast<uint32_t>(hash_identity(request.token()));
   operation.token_key =
       compute_key_fingerprint(as_bytes(context_.options.keys.token[token.key_index].secret));
   return std::nullopt;

@@ -4,8 +4,10 @@
 #include <set>
 
 #include "directory/call_record.h"
+#include "directory/moderation.h"
 #include "membership/placement.h"
 #include "membership/protocol.h"
+#include "membership/roster_codec.h"
 
 namespace listcast::directory {
 namespace {
@@ -25,6 +27,15 @@ constexpr Duration kAbandonmentTimeout = 15min;
 // The relays of an abandoned call are asked during this time before it ends, at each scan.
 constexpr Duration kRelayQueryPeriod = 3 * kExpiryTimeout;
 constexpr Duration kKeyCheckInterval = 10s;
+
+bool lacks_slot(const proto::CallValue& value, const Operation& join) {
+  // A limit below this one, and a hidden member, are room state.
+  if (!value.has_room_state() && value.members_size() < int{kMaxVisibleMemberCount}) return false;
+  const std::optional<membership::Roster> roster = membership::decode_roster(value.roster());
+  membership::Member joiner = join.member;
+  apply_moderation(value, join, joiner);
+  return roster && !roster->has_slot_for(joiner);
+}
 
 }  // namespace
 
@@ -130,11 +141,7 @@ bool MemberExpiry::prepare_join(Shard& shard, const std::string& call_name, Oper
   const Register* entry = shard.find_register(call_name);
   if (entry == nullptr || !entry->has_members()) return true;
   const proto::CallValue& value = *entry->value;
-  if (value.members_size() < int{kMaxVisibleMemberCount} ||
-      std::ranges::count(value.members(), join.identity_hash, &proto::MemberSecret::identity_hash) >
-          0) {
-    return true;
-  }
+  if (!lacks_slot(value, join)) return true;
   presence_.add_members(call_name, value);
   join.silent_members = presence_.list_silent_members(call_name, context_.now - kExpiryTimeout);
   if (join.silent_members.empty()) return true;

@@ -4,6 +4,7 @@
 
 #include "directory/call_record.h"
 #include "directory/moderation.h"
+#include "directory/profile_decisions.h"
 #include "membership/protocol.h"
 #include "membership/roster_codec.h"
 
@@ -49,7 +50,8 @@ OperationResult CallRecord::apply_join(const Operation& operation) {
 
   membership::Roster& roster = get_roster();
   Member joiner = operation.member;
-  apply_moderation(get_value(), operation.token, joiner);
+  apply_moderation(get_value(), operation, joiner);
+  joiner.profile = select_join_profile(get_value(), roster, operation);
   if (const RefusalReason reason = check_member(joiner); reason != RefusalReason::kNone)
     return refuse_join(operation, reason);
   const Member* predecessor = roster.find_identity(joiner.identity);
@@ -57,18 +59,18 @@ OperationResult CallRecord::apply_join(const Operation& operation) {
     return refuse_join(operation, RefusalReason::kNotMember);
   const bool starts_call = !roster.is_active();
   const bool is_hidden = joiner.grants.is_hidden;
-  if ((predecessor == nullptr || predecessor->grants.is_hidden != is_hidden) &&
-      !roster.has_free_slot(is_hidden)) {
+  if (!roster.has_slot_for(joiner)) {
     const auto silent = std::ranges::find_if(roster.members, [&](const Member& member) {
       return member.grants.is_hidden == is_hidden && is_silent(member, operation);
     });
     if (silent == roster.members.end()) return refuse_join(operation, RefusalReason::kCallFull);
-    remove_member(silent->id, RemovalReason::kExpired, 0);
+    remove_member(silent->id, RemovalReason::kExpired);
     predecessor = roster.find_identity(joiner.identity);
   }
   begin_change();
   if (starts_call) start_call();
-  if (predecessor != nullptr) remove_member(predecessor->id, RemovalReason::kReplaced, 0);
+  if (predecessor != nullptr) remove_member(predecessor->id, RemovalReason::kReplaced);
+  record_join_profile(value_, operation);
   proto::TokenTimes token = take_departed_token_times(value_, operation.identity_hash);
   merge_token_times(token, operation.token);
 
@@ -90,6 +92,7 @@ OperationResult CallRecord::apply_join(const Operation& operation) {
   secret.set_identity_hash(operation.identity_hash);
   *secret.mutable_token() = token;
   secret.set_token_key(operation.token_key);
+  secret.set_token_hash(operation.token_hash);
   secret.set_join_ms(add_event(CallEvent::Type::kMemberJoined, &member));
   if (starts_call) value_.set_start_ms(secret.join_ms());
   return {.status = Status::kSaved, .is_change = true};
@@ -103,7 +106,7 @@ OperationResult CallRecord::refuse_join(const Operation& operation, RefusalReaso
 
 OperationResult CallRecord::apply_leave(const Operation& operation) {
   if (const proto::MemberSecret* secret = find_member(get_value(), operation.requester)) {
-    remove_member(MemberId{secret->member_id()}, RemovalReason::kLeft, 0);
+    remove_member(MemberId{secret->member_id()}, RemovalReason::kLeft);
     return {.status = Status::kSaved, .is_change = true};
   }
   if (find_departure(get_value(), operation.requester) != nullptr) return {Status::kSaved};
@@ -123,7 +126,7 @@ OperationResult CallRecord::apply_leave(const Operation& operation) {
       has_joined_later(predecessor->id, operation)) {
     return {Status::kSaved};
   }
-  remove_member(predecessor->id, RemovalReason::kReplaced, 0);
+  remove_member(predecessor->id, RemovalReason::kReplaced);
   return {.status = Status::kSaved, .is_change = true};
 }
 
@@ -154,7 +157,7 @@ OperationResult CallRecord::apply_member_update(const Operation& operation) {
         .set_has_home_site(std::exchange(member->locators.has_home_site, false));
   } else {
     Member refreshed = update;
-    apply_moderation(get_value(), operation.token, refreshed);
+    apply_moderation(get_value(), operation, refreshed);
     // The member keeps the kind of slot that it has joined with.
     refreshed.grants.is_hidden = member->grants.is_hidden;
     member->grants = refreshed.grants;
@@ -165,6 +168,7 @@ OperationResult CallRecord::apply_member_update(const Operation& operation) {
   merge_token_times(*changed.mutable_token(), operation.token);
   if (operation.kind == Kind::kSetGrants) {
     changed.set_token_key(operation.token_key);
+    changed.set_token_hash(operation.token_hash);
     changed.set_token_key_sequence(operation.token_sequence);
   }
   changed.set_token_sequence(std::max(changed.token_sequence(), operation.token_sequence));
@@ -275,14 +279,8 @@ bool CallRecord::has_joined_later(MemberId id, const Operation& operation) const
 }
 
 bool CallRecord::has_revoked_token(const Operation& operation) const {
-  if (precedes_restore(operation.token, min_issue_time_ms_, clock_)) return true;
-  if (get_value().revocations().empty()) return false;
-  const uint64_t identity_hash = hash_identity(operation.member.identity);
-  const auto applies = [&](const proto::Revocation& revocation) {
-    return revokes_token(revocation, identity_hash, operation.token);
-  };
-  return std::ranges::any_of(get_value().revocations(), applies) ||
-         std::ranges::any_of(operation.revocations, applies);
+  return is_token_revoked(get_value(), operation.revocations, operation.member.identity,
+                          operation.token, min_issue_time_ms_, clock_);
 }
 
 }  // namespace listcast::directory

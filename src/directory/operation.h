@@ -10,7 +10,8 @@
 
 namespace listcast::directory {
 
-// Every kind is idempotent, because a proposer may apply it to a value that already reflects it.
+// A proposer may apply an operation to a value that already reflects it, so every kind is
+// idempotent unless is_backend_change holds.
 struct Operation {
   enum class Kind : uint8_t {
     kRead,
@@ -50,15 +51,18 @@ struct Operation {
   };
 
   Kind kind{};
-  // The requesting member's incarnation, or for the backend a random nonce.
+  // The requesting member's incarnation, or 0.
   uint64_t requester = 0;
   // The low bits of the requester's hash_identity, by which it is limited. 0 for the backend and
   // the node itself.
   uint32_t identity_hash = 0;
   // Set with `member.identity` by a client's request.
   proto::TokenTimes token;
+  // See auth::TokenClaims.
+  Duration issue_time_error{};
   // See MemberSecret.
   uint32_t token_key = 0;
+  uint32_t token_hash = 0;
   // For a token that needs it: the contents of the identity's archive register, as read after the
   // call's archive had `archive_version`.
   std::vector<proto::Revocation> revocations;
@@ -109,6 +113,10 @@ struct Operation {
   std::string blob;
 
   bool presents_token() const { return requester != 0 && token_key != 0; }
+  bool is_backend_change() const {
+    return kind == Kind::kKick || kind == Kind::kEnd || kind == Kind::kUpdateMember ||
+           kind == Kind::kUpdateCall || kind == Kind::kCreateCall;
+  }
 };
 
 struct OperationResult {
@@ -129,6 +137,7 @@ struct OperationResult {
   CommitPointer commit;
   // See AdminResult.
   bool has_whole_second_token = false;
+  Duration token_backdating{};
 };
 
 using ResultCallback = std::function<void(const OperationResult&)>;

@@ -101,6 +101,7 @@ class PeerNetwork final : private link::EndpointHandler {
   // Whether such peers that reach each other form a majority.
   bool is_available_without_self(const Shard& shard) const;
   // Whether `node` shares a shard with this one.
+  uint64_t get_name_hash(NodeIndex node) const { return peers_[node].name_hash; }
   bool shares_shard(NodeIndex node) const { return peers_[node].shares_shard; }
   // Sets neither is_required nor blocked_shard_count.
   PeerStatus get_peer_status(NodeIndex node) const;

@@ -404,6 +404,26 @@ void Proposer::redate_uncommitted_events(const Call& call, Round& round) const {
   }
 }
 
+// Another proposer may have adopted the value of a round that failed here, and changed it since.
+// This node runs one round at a time, and each carries all of its open requests. So the value has a
+// request's change exactly if the latest of those rounds in its history has carried that change.
+void Proposer::apply_request(Request& request, CallRecord& record, uint64_t ballot_counter) const {
+  if (!request.operation.is_backend_change()) {
+    request.result = record.apply_operation(request.operation);
+    return;
+  }
+  const uint64_t node_name_hash = network_.get_name_hash(context_.placement.own_node);
+  const auto carried = request.carried_results.find(record.find_applied_round(node_name_hash));
+  if (carried != request.carried_results.end()) {
+    request.result = carried->second;
+  } else {
+    request.result = record.apply_operation(request.operation);
+    if (!request.result.is_change) return;
+    record.set_applied_round(node_name_hash);
+  }
+  request.carried_results[ballot_counter] = request.result;
+}
+
 void Proposer::begin_accept(Call& call, Round& round) {
   LISTCAST_ASSERT(round.ballot.boot_id != 0 && round.ballot.counter <= store_.get_counter());
   // Versions are ballot counters, and have to increase.
@@ -430,7 +450,7 @@ void Proposer::begin_accept(Call& call, Round& round) {
     std::erase_if(operation.silent_members, [&](uint32_t member_id) {
       return !round.presence.is_silent(*call.shard, member_id);
     });
-    request.result = record.apply_operation(request.operation);
+    apply_request(request, record, round.ballot.counter);
     request.was_carried |= request.result.is_change;
   }
   // No other round of this node may use the ballot that the accept prepares.

@@ -3,6 +3,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include <deque>
+#include <map>
 
 #include "base/token_bucket.h"
 #include "directory/call_record.h"
@@ -52,6 +53,8 @@ class Proposer {
     // Whether it has waited for another proposer, which shows that there is a majority.
     bool has_met_competitor = false;
     OperationResult result;
+    // Of a backend's change: its result in each accept that has carried it, by ballot counter.
+    std::map<uint64_t, OperationResult> carried_results;
 
     TimePoint get_expiry_time() const;
   };
@@ -111,6 +114,7 @@ class Proposer {
   void finish_read(Call& call, Round& round);
   CallRecord::Base select_base(const Call& call, const Round& round) const;
   void redate_uncommitted_events(const Call& call, Round& round) const;
+  void apply_request(Request& request, CallRecord& record, uint64_t ballot_counter) const;
   void begin_accept(Call& call, Round& round);
   void finish_accept(Call& call, Round& round);
   // The round's requests succeed with `commit`, or wait for the next round if it is null.

@@ -138,12 +138,17 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
     Shard* shard = context_.find_call_shard(request.call_name);
     if (shard == nullptr) return handle_result({AdminResult::Status::kWrongNode});
     using enum Operation::Kind;
+    if (request.action == AdminRequest::Action::kCheckToken) {
+      return archive_.check_token(*shard, request.call_name, request.identity, request.token,
+                                  [callback = std::move(handle_result)](const auto& result) {
+                                    callback(make_admin_result(kCompare, result));
+                                  });
+    }
     const Operation::Kind kind =
         std::array{kRead, kKick, kEnd, kUpdateMember, kUpdateCall, kCreateCall}.at(
             to_integer(request.action));
     archive_.submit_operation(*shard, request.call_name,
                               {.kind = kind,
-                               .requester = context_.random() | 1,
                                .member = {.identity = std::move(request.identity)},
                                .update = std::make_shared<RoomUpdate>(std::move(request.update))},
                               [kind, callback = std::move(handle_result)](const auto& result) {

@@ -52,13 +52,23 @@ struct ReplicaEnvironment {
 
 // A backend's request. Each one is linearizable.
 struct AdminRequest {
-  enum class Action : uint8_t { kShow, kKick, kEnd, kUpdateMember, kUpdateCall, kCreate };
+  enum class Action : uint8_t {
+    kShow,
+    kKick,
+    kEnd,
+    kUpdateMember,
+    kUpdateCall,
+    kCreate,
+    // Refused with kInvalidToken if `token` is revoked.
+    kCheckToken,
+  };
 
   Action action{};
   std::string call_name;
-  // For kKick and kUpdateMember.
+  // For kKick, kUpdateMember and kCheckToken.
   std::string identity;
   RoomUpdate update;
+  proto::TokenTimes token;
 };
 
 struct CallInstance {
@@ -90,6 +100,8 @@ struct AdminResult {
   membership::RefusalReason reason{};
   // The issue time of the kicked member's token has no fraction of a second.
   bool has_whole_second_token = false;
+  // With it: see auth::estimate_backdating.
+  Duration token_backdating{};
 };
 
 // A replica asks a member for its tracks at most this often.

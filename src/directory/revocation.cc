@@ -41,6 +41,23 @@ bool has_expired(const proto::Revocation& revocation, Duration elapsed,
          revocation.end_ms() <= to_unix_milliseconds(clock.now);
 }
 
+bool revokes_token(const proto::Revocation& revocation, uint64_t identity_hash,
+                   const proto::TokenTimes& token) {
+  // Nothing shows that a token without an issue time, which is 0 here, is a new one.
+  return revocation.archive_version() == 0 &&
+         (revocation.identity_hash() == identity_hash ||
+          revocation.identity_hash() == kAllIdentities) &&
+         token.issue_ms() <= revocation.last_token().issue_ms();
+}
+
+bool precedes_restore(const proto::TokenTimes& token, int64_t min_issue_time_ms,
+                      const RevocationClock& clock) {
+  const int64_t earliest_issue_ms = token.issue_ms() != 0
+                                        ? token.issue_ms()
+                                        : token.expiry_ms() - get_revocation_duration_ms(clock);
+  return min_issue_time_ms != 0 && earliest_issue_ms < min_issue_time_ms;
+}
+
 }  // namespace
 
 uint64_t hash_identity(std::string_view identity) {
@@ -103,21 +120,17 @@ void add_revocation(proto::CallValue& value, const proto::Revocation& revocation
   revocations.DeleteSubrange(index, 1);
 }
 
-bool revokes_token(const proto::Revocation& revocation, uint64_t identity_hash,
-                   const proto::TokenTimes& token) {
-  // Nothing shows that a token without an issue time, which is 0 here, is a new one.
-  return revocation.archive_version() == 0 &&
-         (revocation.identity_hash() == identity_hash ||
-          revocation.identity_hash() == kAllIdentities) &&
-         token.issue_ms() <= revocation.last_token().issue_ms();
-}
-
-bool precedes_restore(const proto::TokenTimes& token, int64_t min_issue_time_ms,
-                      const RevocationClock& clock) {
-  const int64_t earliest_issue_ms = token.issue_ms() != 0
-                                        ? token.issue_ms()
-                                        : token.expiry_ms() - get_revocation_duration_ms(clock);
-  return min_issue_time_ms != 0 && earliest_issue_ms < min_issue_time_ms;
+bool is_token_revoked(const proto::CallValue& value, std::span<const proto::Revocation> archived,
+                      std::string_view identity, const proto::TokenTimes& token,
+                      int64_t min_issue_time_ms, const RevocationClock& clock) {
+  if (precedes_restore(token, min_issue_time_ms, clock)) return true;
+  if (value.revocations().empty()) return false;
+  const uint64_t identity_hash = hash_identity(identity);
+  const auto applies = [&](const proto::Revocation& revocation) {
+    return revokes_token(revocation, identity_hash, token);
+  };
+  return std::ranges::any_of(value.revocations(), applies) ||
+         std::ranges::any_of(archived, applies);
 }
 
 uint64_t find_archive_version(const proto::CallValue& value, const proto::TokenTimes& token) {

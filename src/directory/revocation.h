@@ -1,6 +1,7 @@
 // A kick revokes the tokens that were issued for the identity before it.
 #pragma once
 
+#include <span>
 #include <string_view>
 
 #include "auth/token.h"
@@ -32,11 +33,11 @@ bool has_revocation_space(const proto::CallValue& value, uint64_t identity_hash)
 void revoke_tokens(proto::CallValue& value, uint64_t identity_hash,
                    const proto::TokenTimes& presented, const RevocationClock& clock);
 void add_revocation(proto::CallValue& value, const proto::Revocation& revocation);
-bool revokes_token(const proto::Revocation& revocation, uint64_t identity_hash,
-                   const proto::TokenTimes& token);
-// Whether `token` may have been issued before `min_issue_time_ms`. See Shard.
-bool precedes_restore(const proto::TokenTimes& token, int64_t min_issue_time_ms,
-                      const RevocationClock& clock);
+// Every use of a token asks this. `archived` is the content of the identity's archive register, if
+// find_archive_version requires it. See Shard for `min_issue_time_ms`.
+bool is_token_revoked(const proto::CallValue& value, std::span<const proto::Revocation> archived,
+                      std::string_view identity, const proto::TokenTimes& token,
+                      int64_t min_issue_time_ms, const RevocationClock& clock);
 // Returns the version of the call's archive if that may revoke `token`, and otherwise 0.
 uint64_t find_archive_version(const proto::CallValue& value, const proto::TokenTimes& token);
 // Returns the revocations that should move to the archive now, if any.

@@ -40,6 +40,32 @@ void RevocationArchive::submit_operation(Shard& shard, const std::string& call_n
       });
 }
 
+void RevocationArchive::check_token(Shard& shard, const std::string& call_name,
+                                    const std::string& identity, const proto::TokenTimes& token,
+                                    ResultCallback handle_result) {
+  const auto report = [=, this, &shard, callback = std::move(handle_result)](
+                          OperationResult call, const std::vector<proto::Revocation>& archived) {
+    if (call.commit && is_token_revoked(*call.commit->value, archived, identity, token,
+                                        shard.min_issue_time_ms, context_.get_revocation_clock())) {
+      call.status = Status::kRefused;
+      call.reason = membership::RefusalReason::kInvalidToken;
+    }
+    callback(call);
+  };
+  // A revocation enters the archive before it leaves the call, so this order misses none.
+  proposer_.submit_operation(
+      shard, call_name, {.kind = Kind::kRead}, [=, this, &shard](const OperationResult& call) {
+        if (!call.commit || find_archive_version(*call.commit->value, token) == 0)
+          return report(call, {});
+        defer_operation(shard, make_archive_name(call_name, hash_identity(identity)),
+                        {.kind = Kind::kRead}, [=](const OperationResult& archive) {
+                          if (!archive.commit) return report(archive, {});
+                          const auto& archived = archive.commit->value->revocations();
+                          report(call, {archived.begin(), archived.end()});
+                        });
+      });
+}
+
 void RevocationArchive::handle_timeout() {
   while (const auto run_task = tasks_.pop_due(context_.now)) (*run_task)();
 }

@@ -16,6 +16,10 @@ class RevocationArchive {
   // Like Proposer::submit_operation, for any operation that may present a token or revoke one.
   void submit_operation(Shard& shard, const std::string& call_name, Operation operation,
                         ResultCallback handle_result);
+  // Reports kSaved, or kRefused with kInvalidToken if is_token_revoked holds. Like a read, it
+  // reflects every change that was saved before.
+  void check_token(Shard& shard, const std::string& call_name, const std::string& identity,
+                   const proto::TokenTimes& token, ResultCallback handle_result);
   void handle_timeout();
   TimePoint get_next_deadline() const { return tasks_.get_next_deadline(); }
 

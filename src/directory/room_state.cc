@@ -4,6 +4,7 @@
 
 #include "directory/call_record.h"
 #include "directory/moderation.h"
+#include "directory/profile_decisions.h"
 #include "membership/roster_codec.h"
 
 namespace listcast::directory {
@@ -14,19 +15,6 @@ using membership::RefusalReason;
 using membership::Roster;
 using Kind = Operation::Kind;
 using Status = OperationResult::Status;
-
-// Exceeds the updates that other proposers save while one request is in progress.
-constexpr int kMaxUpdateNonceCount = 32;
-
-void apply_update(const GrantsUpdate& update, Grants& grants) {
-  // A change of `can_publish` changes the default of the data grant too.
-  if (update.can_publish_data) grants.data_override = update.can_publish_data;
-  grants.can_publish = update.can_publish.value_or(grants.can_publish);
-  grants.can_subscribe = update.can_subscribe.value_or(grants.can_subscribe);
-  grants.publish_sources = update.publish_sources.value_or(grants.publish_sources);
-  grants.can_update_profile = update.can_update_profile.value_or(grants.can_update_profile);
-  grants.is_hidden = update.is_hidden.value_or(grants.is_hidden);
-}
 
 }  // namespace
 
@@ -72,49 +60,54 @@ OperationResult CallRecord::apply_profile_update(const Operation& operation) {
   return {Status::kRefusedForAllAttempts, static_cast<RefusalReason>(secret->profile_refusal())};
 }
 
-bool CallRecord::has_update_nonce(const Operation& operation) const {
-  return std::ranges::count(get_value().update_nonces(), operation.requester) > 0;
-}
-
-void CallRecord::add_update_nonce(const Operation& operation) {
-  auto& nonces = *value_.mutable_update_nonces();
-  if (nonces.size() >= kMaxUpdateNonceCount) nonces.erase(nonces.begin());
-  nonces.Add(operation.requester);
-}
-
 OperationResult CallRecord::apply_backend_update(const Operation& operation) {
-  if (has_update_nonce(operation)) return {Status::kSaved};
   if (!accepts_room_state_) return {Status::kRefused, RefusalReason::kOutdatedReplica};
   const RefusalReason reason =
       operation.kind == Kind::kUpdateMember ? update_member(operation) : update_call(operation);
   if (reason != RefusalReason::kNone) return {Status::kRefused, reason};
-  add_update_nonce(operation);
   return {.status = Status::kSaved, .is_change = true};
 }
 
 RefusalReason CallRecord::update_member(const Operation& operation) {
   const Member* member = get_roster().find_identity(operation.member.identity);
-  if (member == nullptr) return RefusalReason::kNotMember;
+  if (member == nullptr) return unmute_non_member(operation);
   const MemberUpdate& update = operation.update->member;
   Member updated = *member;
   apply_update(update.grants, updated.grants);
   auth::apply_update(update.profile, updated.profile);
   updated.muted_sources = (updated.muted_sources & ~update.unmuted_sources) | update.muted_sources;
-  if (updated.grants.is_hidden != member->grants.is_hidden &&
-      !get_roster().has_free_slot(updated.grants.is_hidden)) {
-    return RefusalReason::kCallFull;
-  }
+  if (!get_roster().has_slot_for(updated)) return RefusalReason::kCallFull;
   if (const RefusalReason reason = check_member(updated); reason != RefusalReason::kNone)
     return reason;
-  begin_change();
+  const auto& secrets = get_value().members();
   const auto secret =
-      std::ranges::find(value_.members(), to_integer(updated.id), &proto::MemberSecret::member_id);
-  const proto::TokenTimes presented =
-      secret != value_.members().end() ? secret->token() : proto::TokenTimes();
-  if (update.grants != GrantsUpdate{}) record_grants(value_, updated, presented, clock_.now);
+      std::ranges::find(secrets, to_integer(updated.id), &proto::MemberSecret::member_id);
+  if (secret == secrets.end()) return RefusalReason::kNotMember;
+  const int64_t decision_ms = compute_decision_time(*secret, clock_.now);
+  proto::Moderation moderation = read_moderation(get_value(), updated.identity);
+  if (update.grants != GrantsUpdate{})
+    record_grants(moderation, updated, update.grants, decision_ms, secret->token_hash());
   if ((update.muted_sources | update.unmuted_sources) != 0)
-    record_mutes(value_, updated, presented, clock_.now);
+    record_mutes(moderation, updated.muted_sources);
+  if (!has_moderation_space(get_value(), moderation)) return RefusalReason::kTooLarge;
+  begin_change();
+  store_moderation(value_, std::move(moderation));
+  if (update.profile != ProfileUpdate{})
+    record_profile_update(value_, updated.identity, update.profile, decision_ms);
   *get_roster().find_member(member->id) = std::move(updated);
+  return RefusalReason::kNone;
+}
+
+RefusalReason CallRecord::unmute_non_member(const Operation& operation) {
+  const MemberUpdate& update = operation.update->member;
+  proto::Moderation moderation = read_moderation(get_value(), operation.member.identity);
+  if (update != MemberUpdate{.unmuted_sources = update.unmuted_sources} ||
+      (moderation.muted_sources() & update.unmuted_sources) == 0) {
+    return RefusalReason::kNotMember;
+  }
+  record_mutes(moderation, moderation.muted_sources() & ~update.unmuted_sources);
+  begin_change();
+  store_moderation(value_, std::move(moderation));
   return RefusalReason::kNone;
 }
 

@@ -40,8 +40,9 @@ std::string describe_refusal(RefusalReason reason) {
     case RefusalReason::kExpiredToken:
       return "token expired before the request was saved";
     case RefusalReason::kInvalidToken:
-      return "token has no 'iat' claim after the kick of its identity or after a restore of the "
-             "directory, names another identity, or is not signed with a token key of the cluster";
+      return "token is revoked, because it has no 'iat' claim (or LiveKit's 'nbf') after the kick "
+             "of its identity or after a restore of the directory; or it names another identity, "
+             "or is not signed with a token key of the cluster";
     case RefusalReason::kNotMember:
       return "a later join of the same identity, a leave or a removal came first";
     case RefusalReason::kOverloaded:
@@ -51,7 +52,8 @@ std::string describe_refusal(RefusalReason reason) {
     case RefusalReason::kTooLarge:
       return fmt::format(
           "a member's profile can have {} bytes, a call's metadata {}, and all profiles, source "
-          "filters and metadata of a call {}",
+          "filters and metadata of a call {}; a call has space for the mutes and grants of 80 to "
+          "195 identities",
           kMaxProfileBytes, CallSettings::kMaxMetadataSize, kMaxVariableRosterSize);
     case RefusalReason::kOutdatedReplica:
       return "profiles, hidden members, moderation and call settings need release 0.6.0 on every "

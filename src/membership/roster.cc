@@ -35,9 +35,12 @@ const char* to_string(RemovalReason reason) {
   return kNames.at(to_integer(reason));
 }
 
-bool Roster::has_free_slot(bool is_hidden) const {
+bool Roster::has_slot_for(const Member& member) const {
+  const bool is_hidden = member.grants.is_hidden;
+  const Member* previous = find_identity(member.identity);
+  if (previous != nullptr && previous->grants.is_hidden == is_hidden) return true;
   const size_t count = std::ranges::count(
-      members, is_hidden, [](const Member& member) { return member.grants.is_hidden; });
+      members, is_hidden, [](const Member& other) { return other.grants.is_hidden; });
   if (is_hidden) return count < kMaxHiddenMemberCount;
   return count < kMaxVisibleMemberCount &&
          (settings.max_member_count == 0 || count < settings.max_member_count);

@@ -70,9 +70,15 @@ struct Member {
   // A Unix time, or 0 if it is unknown.
   uint32_t join_time_s = 0;
 
-  // Returns the sources that nobody receives even if is_subscribed holds.
+  // Returns the sources that the backend or the grants have blocked.
   SourceMask get_blocked_sources() const {
     return muted_sources | (kAllSources & ~grants.publish_sources);
+  }
+  // Returns the sources that nobody receives even if is_subscribed holds. A sender chooses its
+  // tracks' labels, so a mute of the microphone has to cover all audio.
+  SourceMask get_undelivered_sources() const {
+    const bool is_audio_muted = (muted_sources & to_mask(TrackSource::kMicrophone)) != 0;
+    return get_blocked_sources() | (is_audio_muted ? to_mask(TrackSource::kScreenAudio) : 0);
   }
 
   friend bool operator==(const Member&, const Member&) = default;
@@ -140,8 +146,8 @@ struct Roster {
 
   // Whether the call has started and not ended.
   bool is_active() const { return !members.empty() || settings.is_created(); }
-  // Whether a further member of that kind is within the limits.
-  bool has_free_slot(bool is_hidden) const;
+  // Whether `member` is within the limit of its kind, in place of any member with its identity.
+  bool has_slot_for(const Member& member) const;
   // All return null if there is no such member.
   const Member* find_member(MemberId id) const;
   const Member* find_identity(std::string_view identity) const;

@@ -212,7 +212,8 @@ HttpError make_not_found_error(const AdminRequest& request, const membership::Ro
 
 json format_saved_result(const AdminResult& result) {
   json roster = format_roster(result.roster);
-  if (result.has_whole_second_token) roster[backend::kWholeSecondTokenField] = true;
+  if (result.has_whole_second_token)
+    roster[backend::kWholeSecondTokenField] = result.token_backdating / 1s;
   return roster;
 }
 
@@ -281,6 +282,13 @@ std::unique_ptr<admin::AdminServer> start_directory_api(const SocketAddress& add
     return run_admin_request(
         access, {Action::kKick, request.get_parameter("call"), request.get_parameter("identity")},
         request.query);
+  });
+  server->add_route(Method::kGet, backend::kTokenCheckPath, [access](const HttpRequest& request) {
+    AdminRequest check{Action::kCheckToken, request.get_parameter("call"),
+                       request.get_parameter("identity")};
+    check.token.set_issue_ms(request.get_integer_parameter("issue_ms", INT64_MAX));
+    check.token.set_expiry_ms(request.get_integer_parameter("expiry_ms", INT64_MAX));
+    return run_admin_request(access, check, request.query);
   });
   for (const backend::UpdateRoute& route : backend::kUpdateRoutes) {
     server->add_route(Method::kPost, route.path, [access, route](const HttpRequest& request) {

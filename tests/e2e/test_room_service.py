@@ -193,6 +193,36 @@ def test_kick_revokes_the_old_token_and_admits_one_that_is_minted_at_once(deploy
         deployment.join_call(new_token)
 
 
+def test_kick_revokes_the_grants_of_a_moderators_token(deployment):
+    token = deployment.create_token("panel", "eve", roomAdmin=True, roomCreate=True)
+    with deployment.join_call(deployment.create_token("panel", "ann")):
+        listing = ("RoomService/ListParticipants", b'{"room": "panel"}')
+        assert deployment.post_request(*listing, token)[0] == 200
+        with pytest.raises(ServiceError, match="not_found"):
+            deployment.call_sdk("removeParticipant", "panel", "eve")
+        for method in ("ListParticipants", "SendData", "RemoveParticipant", "DeleteRoom"):
+            body = b'{"room": "panel", "identity": "ann"}'
+            answer = deployment.post_request(f"RoomService/{method}", body, token)
+            assert answer == (401, "unauthenticated"), method
+        new_token = deployment.create_token("panel", "eve", roomAdmin=True)
+        assert deployment.post_request(*listing, new_token)[0] == 200
+        # It would outlast a revocation.
+        long_token = deployment.create_token("panel", "eve", {"ttl": "48h"}, roomAdmin=True)
+        assert deployment.post_request(*listing, long_token) == (401, "unauthenticated")
+
+
+def test_kick_admits_a_backdated_token_that_is_minted_at_once(deployment):
+    def create_ruby_token():
+        now = int(time.time())
+        claims = {"iss": deployment.settings["LIVEKIT_API_KEY"], "sub": "eve", "nbf": now - 5,
+                  "exp": now + 600, "video": {"room": "ruby", "roomJoin": True}}
+        return jwt.encode(claims, deployment.settings["LIVEKIT_API_SECRET"], "HS256")
+
+    with deployment.join_call(create_ruby_token()):
+        deployment.call_sdk("removeParticipant", "ruby", "eve")
+        deployment.join_call(create_ruby_token()).close()
+
+
 def test_backend_messages_reach_their_recipients_in_order(deployment):
     events = {"ann": [], "bob": []}
     clients = [deployment.join_call(deployment.create_token("news", identity), received)

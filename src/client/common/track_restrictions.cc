@@ -7,7 +7,7 @@ namespace listcast::client {
 
 bool TrackRestrictions::set_member(const membership::Member& sender) {
   const auto previous = std::pair(blocked_sources_, is_hidden_);
-  blocked_sources_ = sender.get_blocked_sources();
+  blocked_sources_ = sender.get_undelivered_sources();
   is_hidden_ = sender.grants.is_hidden;
   return previous != std::pair(blocked_sources_, is_hidden_);
 }

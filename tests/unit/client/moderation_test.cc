@@ -134,8 +134,13 @@ TEST(TrackRestrictionsTest, NeitherTheAnnouncedKindNorThePacketsKindEscapes) {
   EXPECT_TRUE(restrictions.blocks_packet(TrackKind::kAudio, 1));
   EXPECT_TRUE(restrictions.blocks_packet(TrackKind::kAudio, 15));
   EXPECT_FALSE(restrictions.blocks_packet(TrackKind::kVideo, 1));
-  EXPECT_FALSE(restrictions.blocks_packet(TrackKind::kAudio, 2));
+  // A sender could label its microphone so.
+  EXPECT_TRUE(restrictions.blocks_packet(TrackKind::kAudio, 2));
   EXPECT_FALSE(restrictions.get_announced_tracks()[0].is_muted());
+  ASSERT_TRUE(restrictions.set_member({.muted_sources = to_mask(TrackSource::kScreenAudio)}));
+  restrictions.restrict_tracks(tracks);
+  EXPECT_FALSE(restrictions.blocks_packet(TrackKind::kAudio, 0));
+  EXPECT_TRUE(restrictions.blocks_packet(TrackKind::kAudio, 2));
 }
 
 TEST_P(ModerationTest, HiddenMembersOfAFullCallReceiveEverythingAndAreSeenByNobody) {

@@ -163,6 +163,30 @@ TEST_F(ExpiryTest, JoinOfAFullCallReplacesACrashedMemberWhoseRelaysWereRemoved) 
   join("joiner");
 }
 
+TEST_F(ExpiryTest, JoinReplacesACrashedMemberAtAnyLimitOfItsKindOfSlot) {
+  start_cluster();
+  run_admin_request(0,
+                    {AdminRequest::Action::kCreate, "call", "", {.call = {.max_member_count = 2}}});
+  const auto try_join = [&](const std::string& identity, bool is_hidden) {
+    TestClient& client = start_join(make_token(identity, "call", 1h, {.is_hidden = is_hidden}));
+    return wait_for_result(client, client.join_id, true).reason;
+  };
+  for (size_t index = 0; index < 2 + kMaxHiddenMemberCount; ++index) {
+    ASSERT_EQ(try_join(std::to_string(index), index >= 2), RefusalReason::kNone);
+    clients.back().port->is_stopped = true;
+  }
+  auto next_config = std::make_shared<cluster::ClusterConfig>(*config);
+  for (cluster::RelayNode& relay : next_config->relays)
+    relay.id = RelayId(to_integer(relay.id) + 10);
+  config = next_config;
+  reload_nodes();
+  run_for(62s);
+  EXPECT_EQ(try_join("visible", false), RefusalReason::kNone);
+  EXPECT_EQ(try_join("hidden", true), RefusalReason::kNone);
+  // A visible member that becomes hidden needs a slot too.
+  EXPECT_EQ(try_join("visible", true), RefusalReason::kNone);
+}
+
 TEST_F(ExpiryTest, DeadMemberExpiresWhileEveryReplicaDropsAnOccasionalDatagram) {
   start_cluster();
   TestClient& alice = join("alice");

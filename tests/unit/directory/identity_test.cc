@@ -1,5 +1,6 @@
 // Kicks, limits and joins from several hosts, which all apply to an identity.
 #include "directory/replication.pb.h"
+#include "directory/revocation.h"
 #include "tests/support/known_issue.h"
 #include "tests/unit/directory/test_directory.h"
 
@@ -95,7 +96,17 @@ TEST_F(IdentityTest, NoRevocationIsForgottenAmongManyKicks) {
               RefusalReason::kNone);
     kick_member(std::to_string(index));
   }
-  for (const std::string& token : tokens) EXPECT_EQ(try_join(token), RefusalReason::kInvalidToken);
+  const auto check_token = [&](const std::string& token) {
+    const auth::TokenClaims claims = auth::parse_token(token).claims.value_or(auth::TokenClaims{});
+    return run_admin_request(
+        1,
+        {AdminRequest::Action::kCheckToken, "call", claims.identity, {}, get_token_times(claims)});
+  };
+  for (const std::string& token : tokens) {
+    EXPECT_EQ(try_join(token), RefusalReason::kInvalidToken);
+    EXPECT_EQ(check_token(token).reason, RefusalReason::kInvalidToken);
+  }
+  EXPECT_EQ(check_token(make_token("0")).status, AdminResult::Status::kSaved);
 }
 
 TEST_F(IdentityTest, ManyKicksRevokeNoOtherIdentitysToken) {

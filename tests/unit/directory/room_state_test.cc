@@ -2,53 +2,12 @@
 #include "listcast/types.h"
 #include "membership/messages.pb.h"
 #include "membership/signed_roster.h"
-#include "tests/unit/directory/restore_fixture.h"
+#include "tests/unit/directory/room_state_fixture.h"
 
 namespace listcast::directory {
 namespace {
 
-using membership::Member;
-using membership::Roster;
-using Action = AdminRequest::Action;
-using Status = AdminResult::Status;
-
-constexpr SourceMask kMicrophone = to_mask(TrackSource::kMicrophone);
-const Grants kHidden{.can_publish = false, .is_hidden = true};
-
-class RoomStateTest : public RestoreFixture {
- protected:
-  std::string make_profile_token(const std::string& identity, const Grants& grants,
-                                 const Profile& profile = {}) const {
-    return auth::create_token(keys.token.front(), {"call", identity, grants, get_wall_time() + 1h,
-                                                   get_wall_time(), profile});
-  }
-
-  RefusalReason try_join(const std::string& token) {
-    TestClient& client = start_join(token);
-    const RefusalReason reason = wait_for_result(client, client.join_id, true).reason;
-    run_for(100ms);
-    return reason;
-  }
-
-  AdminResult update_member(const std::string& identity, const MemberUpdate& update) {
-    return run_admin_request(0, {Action::kUpdateMember, "call", identity, {update}});
-  }
-
-  AdminResult update_call(Action action, const CallUpdate& update) {
-    return run_admin_request(0, {action, "call", "", {.call = update}});
-  }
-
-  AdminResult show_call(size_t node = 0) {
-    return run_admin_request(node, {Action::kShow, "call"});
-  }
-
-  Member read_member(const std::string& identity) {
-    const Roster roster = show_call().roster;
-    const Member* member = roster.find_identity(identity);
-    EXPECT_NE(member, nullptr) << identity;
-    return member != nullptr ? *member : Member{};
-  }
-};
+using RoomStateTest = RoomStateFixture;
 
 TEST_F(RoomStateTest, CallHasTwelveVisibleAndFourHiddenMembers) {
   start_cluster();
@@ -85,7 +44,8 @@ TEST_F(RoomStateTest, LargestRosterFitsItsLimitAndCanStillBeModeratedAndRecovere
   start_cluster();
   for (int index = 0; index < 115; ++index) {
     join(std::to_string(index));
-    update_member(std::to_string(index), {{.can_publish = false}, {}, kAllSources});
+    // These leave space for the moderation of a full call.
+    if (index < 64) update_member(std::to_string(index), {{.can_publish = false}, {}, kAllSources});
     run_admin_request(0, {Action::kKick, "call", std::to_string(index)});
   }
   std::vector<std::string> identities;
@@ -95,6 +55,8 @@ TEST_F(RoomStateTest, LargestRosterFitsItsLimitAndCanStillBeModeratedAndRecovere
                                           index < kMaxHiddenMemberCount ? kHidden : Grants{})),
               RefusalReason::kNone);
   }
+  ProfileUpdate removals;
+  for (int index = 0; index < 40; ++index) removals.attributes[std::to_string(index)] = "";
   // Halving the size fills the roster to its last byte.
   size_t refusal_count = 0;
   for (size_t size = 2048; size > 0; size /= 2) {
@@ -107,9 +69,11 @@ TEST_F(RoomStateTest, LargestRosterFitsItsLimitAndCanStillBeModeratedAndRecovere
   EXPECT_GT(refusal_count, 0);
   EXPECT_EQ(update_call(Action::kUpdateCall, {"metadata"}).reason, RefusalReason::kTooLarge);
   for (const std::string& identity : identities) {
-    const MemberUpdate update{{true, true, 1, true, true}, {}, kAllSources};
+    const MemberUpdate update{{true, true, 1, true, true}, removals, kAllSources};
     EXPECT_EQ(update_member(identity, update).status, Status::kSaved);
   }
+  // The rest is for further departures and events.
+  EXPECT_LT(nodes[0].disk.entries.at("call/call").size(), link::kMaxRecordSize - 7000);
   run_for(3s);
   const size_t roster_size = clients.back().core->get_signed_roster().size();
   EXPECT_GT(roster_size, membership::kMaxSignedRosterSize - 1500);
@@ -120,35 +84,6 @@ TEST_F(RoomStateTest, LargestRosterFitsItsLimitAndCanStillBeModeratedAndRecovere
   start_node(0);
   ASSERT_TRUE(wait_until([&] { return is_available(0); }, 10s));
   EXPECT_EQ(show_call().roster, roster);
-}
-
-TEST_F(RoomStateTest, MuteAndGrantsOutlastEarlierTokensButNotALaterOneOrTheCall) {
-  start_cluster();
-  join("alice");
-  const std::string earlier_token = make_token("bob");
-  ASSERT_EQ(try_join(earlier_token), RefusalReason::kNone);
-  ASSERT_EQ(update_member("bob", {{.can_subscribe = false}, {}, kMicrophone}).status,
-            Status::kSaved);
-  const auto is_moderated = [&] {
-    const Member bob = read_member("bob");
-    EXPECT_EQ(bob.muted_sources == kMicrophone, !bob.grants.can_subscribe);
-    return bob.muted_sources == kMicrophone;
-  };
-  TestClient& bob = clients.back();
-  EXPECT_EQ(wait_for_result(bob, bob.core->refresh_token(network.now, earlier_token)).outcome,
-            Outcome::kSaved);
-  run_for(5s);
-  EXPECT_TRUE(is_moderated());
-  leave(bob);
-  ASSERT_EQ(try_join(earlier_token), RefusalReason::kNone);
-  EXPECT_TRUE(is_moderated());
-  join("bob");
-  EXPECT_FALSE(is_moderated());
-  ASSERT_EQ(try_join(earlier_token), RefusalReason::kNone);
-  EXPECT_TRUE(is_moderated());
-  run_admin_request(0, {Action::kEnd, "call"});
-  ASSERT_EQ(try_join(earlier_token), RefusalReason::kNone);
-  EXPECT_FALSE(is_moderated());
 }
 
 TEST_F(RoomStateTest, MemberUpdatesItsProfileInOrderAndOnlyWithTheGrant) {

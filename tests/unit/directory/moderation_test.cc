@@ -1,0 +1,182 @@
+// What the backend has set for an identity outlasts its tokens and its memberships.
+#include <jwt/jwt.hpp>
+
+#include "tests/unit/directory/room_state_fixture.h"
+
+namespace listcast::directory {
+namespace {
+
+class ModerationTest : public RoomStateFixture {
+ protected:
+  void SetUp() override {
+    network.delay = 1ms;
+    start_cluster();
+  }
+
+  Member rejoin_member(const std::string& token) {
+    EXPECT_EQ(try_join(token), RefusalReason::kNone);
+    return read_member("ann");
+  }
+
+  // Returns a token for "ann" whose `nbf` is `backdating` before the current second, or absent.
+  std::string make_livekit_token(bool can_publish, std::optional<Duration> backdating,
+                                 Duration lifetime = 1h) const {
+    jwt::jwt_object object{jwt::params::algorithm("HS256"),
+                           jwt::params::secret(keys.token.front().secret)};
+    object.add_claim("iss", keys.token.front().id)
+        .add_claim("sub", "ann")
+        .add_claim("exp", (get_wall_time() + lifetime).time_since_epoch() / 1s)
+        .add_claim("video", nlohmann::json{
+                                {"room", "call"}, {"roomJoin", true}, {"canPublish", can_publish}});
+    if (backdating)
+      object.add_claim("nbf", (get_wall_time() - *backdating).time_since_epoch() / 1s);
+    return object.signature();
+  }
+};
+
+TEST_F(ModerationTest, MuteOutlastsEveryTokenAndGrantsOnlyEarlierOnes) {
+  join("host");
+  const std::string earlier_token = make_token("ann");
+  rejoin_member(earlier_token);
+  ASSERT_EQ(update_member("ann", {{.can_subscribe = false}, {}, kMicrophone}).status,
+            Status::kSaved);
+  const auto expect_state = [](const Member& ann, SourceMask muted_sources, bool can_subscribe) {
+    EXPECT_EQ(ann.muted_sources, muted_sources);
+    EXPECT_EQ(ann.grants.can_subscribe, can_subscribe);
+  };
+  TestClient& ann = clients.back();
+  EXPECT_EQ(wait_for_result(ann, ann.core->refresh_token(network.now, earlier_token)).outcome,
+            Outcome::kSaved);
+  run_for(5s);
+  expect_state(read_member("ann"), kMicrophone, false);
+  leave(ann);
+  expect_state(rejoin_member(earlier_token), kMicrophone, false);
+  expect_state(rejoin_member(make_token("ann")), kMicrophone, true);
+  expect_state(rejoin_member(earlier_token), kMicrophone, false);
+  run_admin_request(0, {Action::kEnd, "call"});
+  expect_state(rejoin_member(earlier_token), 0, true);
+}
+
+TEST_F(ModerationTest, MemberThatIsAloneCannotLiftItsMuteByEndingTheCall) {
+  join("ann");
+  update_member("ann", {.muted_sources = kMicrophone});
+  leave(clients.back());
+  run_for(9min);
+  EXPECT_EQ(rejoin_member(make_token("ann")).muted_sources, kMicrophone);
+  leave(clients.back());
+  run_for(10min);
+  EXPECT_EQ(rejoin_member(make_token("ann")).muted_sources, 0);
+}
+
+TEST_F(ModerationTest, MuteEndsWithACallThatAnotherMemberOrTheBackendEnds) {
+  for (const bool has_host : {true, false}) {
+    TestClient* host = has_host ? &join("host") : nullptr;
+    TestClient& ann = join("ann");
+    update_member("ann", {.muted_sources = kMicrophone});
+    leave(ann);
+    if (has_host) {
+      leave(*host);
+    } else {
+      EXPECT_EQ(run_admin_request(0, {Action::kEnd, "call"}).status, Status::kNotFound);
+    }
+    EXPECT_EQ(rejoin_member(make_token("ann")).muted_sources, 0);
+  }
+}
+
+TEST_F(ModerationTest, FullCallRefusesAMuteAndForgetsNone) {
+  join("host");
+  TestClient& ann = join("ann");
+  update_member("ann", {.muted_sources = kMicrophone});
+  leave(ann);
+  AdminResult result;
+  int count = 0;
+  for (; count < 300 && result.status == Status::kSaved; ++count) {
+    TestClient& client = join(std::to_string(count));
+    result = update_member(std::to_string(count), {.muted_sources = kMicrophone});
+    if (result.status != Status::kSaved) continue;
+    leave(client);
+    client.port->is_stopped = true;
+    run_for(200ms);
+  }
+  EXPECT_GT(count, 150);
+  EXPECT_EQ(result.reason, RefusalReason::kTooLarge);
+  EXPECT_EQ(rejoin_member(make_token("ann")).muted_sources, kMicrophone);
+  // Lifting the mute of an absent identity makes space.
+  EXPECT_EQ(update_member("0", {.unmuted_sources = kAllSources}).status, Status::kSaved);
+  EXPECT_EQ(update_member(std::to_string(count - 1), {.muted_sources = kMicrophone}).status,
+            Status::kSaved);
+  join("0");
+  EXPECT_EQ(read_member("0").muted_sources, 0);
+}
+
+TEST_F(ModerationTest, EachGrantAppliesOnlyToTheTokensBeforeItsOwnUpdate) {
+  join("host");
+  const Grants viewer{.can_publish = false, .can_share_address = false};
+  const std::string first_viewer_token = make_profile_token("ann", viewer);
+  rejoin_member(make_token("ann"));
+  update_member("ann", {{.can_update_profile = true}});
+  Grants expected = viewer;
+  expected.can_update_profile = true;
+  EXPECT_EQ(rejoin_member(first_viewer_token).grants, expected);
+
+  update_member("ann", {{.can_publish = true}});
+  const std::string second_viewer_token = make_profile_token("ann", viewer);
+  run_for(1s);
+  update_member("ann", {{.can_subscribe = false}});
+  EXPECT_EQ(rejoin_member(second_viewer_token).grants, (Grants{false, false, false}));
+  expected.can_publish = true;
+  expected.can_subscribe = false;
+  EXPECT_EQ(rejoin_member(first_viewer_token).grants, expected);
+}
+
+// Kotlin's SDK writes no `nbf`, Ruby's one that is 5 s early, and the others the current second.
+TEST_F(ModerationTest, TokenOfUnknownOrderGetsTheMoreRestrictiveGrants) {
+  for (const std::optional<Duration> backdating : {std::optional<Duration>(), {5s}, {0s}}) {
+    for (const bool is_promotion : {true, false}) {
+      join("host");
+      run_for(1s - get_wall_time().time_since_epoch() % 1s);
+      const std::string used_token = make_livekit_token(!is_promotion, backdating);
+      rejoin_member(used_token);
+      update_member("ann", {{.can_publish = is_promotion}});
+      EXPECT_FALSE(rejoin_member(make_livekit_token(false, backdating, 2h)).grants.can_publish);
+      EXPECT_EQ(rejoin_member(make_livekit_token(true, backdating, 2h)).grants.can_publish,
+                is_promotion);
+      EXPECT_EQ(rejoin_member(used_token).grants.can_publish, is_promotion);
+      run_admin_request(0, {Action::kEnd, "call"});
+    }
+  }
+}
+
+TEST_F(ModerationTest, RejoinWithAnEarlierTokenKeepsTheProfileFieldsThatTheBackendHasSet) {
+  const std::string token =
+      make_profile_token("ann", {}, {"Ann", "first", {{"role", "host"}, {"seat", "1"}}});
+  const std::string other_token =
+      make_profile_token("ann", {}, {"Ann", "other", {{"seat", "2"}, {"team", "red"}}});
+  rejoin_member(token);
+  update_member("ann", {.profile = {"Guest", {}, {{"role", "viewer"}}}});
+  update_member("ann", {.profile = {.attributes = {{"seat", ""}}}});
+  const Profile expected{"Guest", "first", {{"role", "viewer"}}};
+  EXPECT_EQ(rejoin_member(token).profile, expected);
+  leave(clients.back());
+  EXPECT_EQ(rejoin_member(token).profile, expected);
+  EXPECT_EQ(rejoin_member(other_token).profile,
+            (Profile{"Guest", "other", {{"role", "viewer"}, {"team", "red"}}}));
+  EXPECT_EQ(rejoin_member(make_profile_token("ann", {}, {"Anne"})).profile, Profile{"Anne"});
+}
+
+TEST_F(ModerationTest, ProfilesOfAbsentIdentitiesBlockNoUpdate) {
+  join("host");
+  const Profile profile{.metadata = std::string(4000, 'm')};
+  std::string token;
+  for (int index = 0; index < 20; ++index) {
+    const std::string identity = index < 19 ? std::to_string(index) : "ann";
+    ASSERT_EQ(try_join(token = make_token(identity)), RefusalReason::kNone);
+    ASSERT_EQ(update_member(identity, {.profile = {.metadata = profile.metadata}}).status,
+              Status::kSaved);
+    leave(clients.back());
+  }
+  EXPECT_EQ(rejoin_member(token).profile, profile);
+}
+
+}  // namespace
+}  // namespace listcast::directory
