@@ -67,6 +67,8 @@ class Admission {
   static constexpr size_t kMaxWaitingJobCount = 128;
   // How long a join may wait while its refusal is transient.
   static constexpr Duration kMaxJoinWait = 400ms;
+  // The same for a client that does not try again. LiveKit's SDKs wait for 5 s or more.
+  static constexpr Duration kMaxFinalJoinWait = 4s;
 
   // Call it about every 100 ms.
   void set_state(const State& state) { state_ = state; }

@@ -102,7 +102,8 @@ void BrowserSession::handle_request(const JoinRequest& request) {
   create_client(request.token, request.join_order);
   // Timers run in the order of their deadlines, so the oldest join starts first.
   set_state(State::kQueued);
-  admission_deadline_ = now_ + Admission::kMaxJoinWait;
+  admission_deadline_ =
+      now_ + (request.is_retried ? Admission::kMaxJoinWait : Admission::kMaxFinalJoinWait);
   max_join_delay_ = kInitialMaxJoinDelay;
   if (request.has_page_id()) check_join_delay();
 }

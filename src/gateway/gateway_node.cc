@@ -43,6 +43,11 @@ constexpr Duration kCollapseInterval = 500ms;
 constexpr double kMinCollapseUtilization = 0.1;
 // One huge page.
 constexpr size_t kMinCollapseGrowth = 2 << 20;
+// A browser loads the page on so many connections, and all that fit the gateway may do so at once.
+// The upper limit bounds the memory of a flood.
+constexpr size_t kHttpConnectionsPerBrowser = 6;
+constexpr size_t kMinHttpConnectionCount = 256;
+constexpr size_t kMaxHttpConnectionCount = 4096;
 
 size_t choose_thread_count(const GatewayOptions& options) {
   return options.thread_count.value_or(std::min(
@@ -126,6 +131,10 @@ class GatewayNode {
             .tls = options_.tls,
             .run_handshake_step = std::bind_front(&MediaThreadPool::post_tls_step, &threads_),
             .thread_count = backend::kMaxTwirpRequestCount,
+            .max_connection_count =
+                std::clamp(std::min(kHttpConnectionsPerBrowser * max_connection_count_,
+                                    io::raise_descriptor_limit() / 4),
+                           kMinHttpConnectionCount, kMaxHttpConnectionCount),
             .max_websocket_count = 2 * max_connection_count_ + 16 +
                                    SdkService::get_max_websocket_count(options_.max_tunnel_count),
             .long_target_prefix = std::string(kLiveKitPathPrefix)};

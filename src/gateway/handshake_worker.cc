@@ -58,14 +58,6 @@ HandshakeWorker::HandshakeWorker(std::function<void(std::function<void()>)> post
 void HandshakeWorker::post_tls_step(http::HandshakeStep step, bool is_first) {
   add_entry({.tls_step = std::move(step),
              .tls_class = is_first ? RequestClass::kUnknown : RequestClass::kJoin});
-  std::unique_lock lock(mutex_);
-  const size_t count = std::ranges::count(entries_, RequestClass::kUnknown, &Entry::tls_class);
-  if (count <= kMaxFirstTlsStepCount) return;
-  const auto oldest = std::ranges::find(entries_, RequestClass::kUnknown, &Entry::tls_class);
-  const http::HandshakeStep refused_step = std::move(oldest->tls_step);
-  entries_.erase(oldest);
-  lock.unlock();
-  refused_step(/*is_refused=*/true);
 }
 
 void HandshakeWorker::set_media_behind(bool is_behind) {

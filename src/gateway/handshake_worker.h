@@ -25,7 +25,6 @@ class HandshakeWorker {
 
   // After this many more urgent jobs, the oldest one runs, so that none starves.
   static constexpr size_t kMaxOvertakingCount = 3;
-  static constexpr size_t kMaxFirstTlsStepCount = 192;
   static constexpr Duration kMaxStandbyHold = 1s;
 
   // Only the media thread uses it.
@@ -49,7 +48,7 @@ class HandshakeWorker {
   explicit HandshakeWorker(std::function<void(std::function<void()>)> post_result);
 
   // An http::HandshakeRunner. A first step has RequestClass::kUnknown, and a later one kJoin.
-  // Beyond kMaxFirstTlsStepCount, the oldest first step is refused on the caller's thread.
+  // The server bounds their number.
   void post_tls_step(http::HandshakeStep step, bool is_first);
   // While the media thread is behind, the jobs of standbys wait for up to kMaxStandbyHold.
   void set_media_behind(bool is_behind);

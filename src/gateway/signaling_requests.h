@@ -24,6 +24,8 @@ struct JoinRequest {
   uint64_t join_order = 0;
   // Whether the browser follows a RedirectEvent.
   bool accepts_redirect = false;
+  // Whether a refusal leads to another attempt. Otherwise the join waits for a burst to pass.
+  bool is_retried = true;
 
   bool has_page_id() const { return join_order > UINT32_MAX; }
 };

@@ -19,6 +19,7 @@
 #include <thread>
 
 #include "http/connection.h"
+#include "http/handshake_queue.h"
 #include "http/router.h"
 #include "http/websocket_session.h"
 
@@ -104,9 +105,10 @@ class Server::Implementation {
       is_stopping_ = true;
       acceptor_.close();
       for (Connection::List* list :
-           {&unauthorized_connections_, &authorized_connections_, &websockets_}) {
+           {&unauthorized_connections_, &uploads_, &authorized_connections_, &websockets_}) {
         while (!list->empty()) list->front()->close();
       }
+      handshakes_.remove_closed_connections();
     });
     thread_.join();
     pool_->join();
@@ -131,8 +133,10 @@ class Server::Implementation {
       ErrorCode error;
       Socket socket = co_await acceptor_.async_accept(asio::redirect_error(use_awaitable, error));
       const size_t limit = error == asio::error::no_descriptors ? 0 : options_.max_connection_count;
-      if (unauthorized_connections_.size() >= limit)
-        Connection::close_unauthorized_connection(unauthorized_connections_);
+      if (unauthorized_connections_.size() >= limit) {
+        Connection::close_unauthorized_connections(unauthorized_connections_);
+        handshakes_.remove_closed_connections();
+      }
       if (error) {
         retry_timer.expires_after(kAcceptRetryDelay);
         co_await retry_timer.async_wait(use_awaitable);
@@ -148,7 +152,10 @@ class Server::Implementation {
     const auto connection =
         std::make_shared<Connection>(Stream(std::move(socket), tls_context_.get()));
     wait_for_peer(*connection);
-    connection->stream.set_handshake_runner(options_.run_handshake_step);
+    if (options_.run_handshake_step) {
+      connection->stream.set_handshake_runner(
+          std::bind_front(&HandshakeQueue::add_step, &handshakes_, std::ref(*connection)));
+    }
     co_await connection->stream.async_handshake(use_awaitable);
     while (co_await serve_request(connection)) {
       connection->expect_input();
@@ -164,13 +171,22 @@ class Server::Implementation {
     connection.stream.set_timeout(is_stopping_ ? kFinalResponseTimeout : options_.request_timeout);
   }
 
+  void wait_for_upload(Connection& connection) {
+    if (*connection.is_authorized) return;
+    connection.join_list(uploads_);
+    if (uploads_.size() > options_.max_upload_count)
+      Connection::close_unauthorized_connections(uploads_);
+  }
+
   // Returns whether another request may follow.
   awaitable<bool> serve_request(const std::shared_ptr<Connection>& connection) {
     size_t header_size = co_await read_header(*connection, kMaxHeaderBytes);
     const bool may_be_long = !options_.long_target_prefix.empty() &&
                              connection->input.starts_with("GET " + options_.long_target_prefix);
-    if (may_be_long && header_size == kMaxHeaderBytes)
+    if (may_be_long && header_size == kMaxHeaderBytes) {
+      wait_for_upload(*connection);
       header_size = co_await read_header(*connection, kMaxLongHeaderBytes);
+    }
     if (header_size == 0) co_return false;
     RequestHeader header;
     HttpResponse response;
@@ -193,6 +209,7 @@ class Server::Implementation {
       } else {
         if (entry.route.check_access && !connection->is_authorized->exchange(true))
           wait_for_peer(*connection);
+        if (header.body_size > kMaxHeaderBytes) wait_for_upload(*connection);
         header.request.body = co_await read_body(*connection, header.body_size);
         connection->leave_list();
         response = co_await dispatch_request(entry, header.request);
@@ -307,7 +324,7 @@ class Server::Implementation {
       throw HttpError(400, fmt::format("{} accepts only a WebSocket upgrade", header.path));
     }
     if (is_stopping_ || (websockets_.size() >= options_.max_websocket_count &&
-                         !Connection::close_unauthorized_connection(websockets_))) {
+                         !Connection::close_unauthorized_connections(websockets_))) {
       throw HttpError(503, fmt::format("{} WebSockets are already open", websockets_.size()));
     }
     check_peer(connection);
@@ -324,11 +341,13 @@ class Server::Implementation {
   std::shared_ptr<asio::ssl::context> tls_context_;
   // The connections that wait for their peer.
   Connection::List unauthorized_connections_;
+  Connection::List uploads_;
   Connection::List authorized_connections_;
   Connection::List websockets_;
   std::atomic<bool> is_stopping_ = false;
   asio::io_context context_{1};
   Acceptor acceptor_{context_};
+  HandshakeQueue handshakes_{context_.get_executor(), options_.run_handshake_step};
   std::unique_ptr<asio::thread_pool> pool_;
   std::thread thread_;
 };

@@ -26,8 +26,10 @@ struct ServerOptions {
   // each MiB of its response.
   std::chrono::milliseconds request_timeout{10'000};
   // Of the connections that wait for their peer, counted separately for those that have passed a
-  // route's check_access. A further one closes another, so slow peers cannot keep others out.
+  // route's check_access. A further one closes others, so slow peers cannot keep others out.
   size_t max_connection_count = 256;
+  // The same for the unauthorized ones whose request exceeds kMaxHeaderBytes, and so needs memory.
+  size_t max_upload_count = 256;
   // Of the requests that run or wait for a thread, per route. Further ones get 503.
   size_t max_pending_request_count = 128;
   // A further upgrade closes a WebSocket that is not marked as authorized, or else gets 503.

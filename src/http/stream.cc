@@ -96,6 +96,10 @@ std::string Stream::get_peer_host() {
   return layers_->tcp.socket().remote_endpoint(ignored_error).address().to_string();
 }
 
+bool Stream::is_open() const {
+  return layers_->tcp.socket().is_open();
+}
+
 bool Stream::has_peer_closed() {
   pollfd request{layers_->tcp.socket().native_handle(), POLLRDHUP};
   return poll(&request, 1, 0) > 0;

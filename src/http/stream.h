@@ -46,6 +46,7 @@ class Stream {
   executor_type get_executor();
   // Returns the peer's IP address, or an unspecified one after the connection has ended.
   std::string get_peer_host();
+  bool is_open() const;
   // Whether the peer's FIN has arrived, also behind unread data.
   bool has_peer_closed();
   // Counts TLS overhead and unread input too.

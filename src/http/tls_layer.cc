@@ -64,6 +64,9 @@ TlsLayer::Step TlsLayer::evaluate_result(int result) const {
 
 void TlsLayer::start_handshake(HandshakeRunner runner, Completion completion) {
   runner_ = std::move(runner);
+  // OpenSSL allocates its buffers in the first step, which a server needs only for the first input.
+  if (SSL_is_server(get_ssl()) != 0)
+    return continue_handshake({.needs_input = true}, std::move(completion));
   ERR_clear_error();
   continue_handshake(evaluate_result(SSL_do_handshake(get_ssl())), std::move(completion));
 }

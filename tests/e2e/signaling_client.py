@@ -14,6 +14,8 @@ from harness.udp_proxy import parse_address
 
 FIRST, SECOND = "site-0-gateway-0", "site-1-gateway-0"
 STUN_COOKIE = 0x2112A442
+# The first byte of LiveKit's JoinResponse.
+JOIN_RESPONSE_TAG = 0x0A
 
 
 class Connection:

@@ -1,20 +1,24 @@
 """Running calls come first: handshakes, refusals and drains, without a browser."""
 
+import contextlib
 import os
 import signal
 import socket
 import struct
+import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, BinaryIO
 
 import pytest
+import websocket
 
 from harness.local_cluster import BUILD_DIRECTORY, TIMEOUT_SECONDS, Cluster, wait_until
 from harness.udp_proxy import parse_address
 from signaling_client import (
     FIRST,
+    JOIN_RESPONSE_TAG,
     SECOND,
     Connection,
     encode_binding_request,
@@ -80,9 +84,8 @@ def test_blocked_handshake_delays_no_resumption(cluster: Cluster) -> None:
     assert standby.read_message("joined")["identity"] == "ann"
 
 
-def test_full_handshake_queue_refuses_all_but_resumptions_with_a_retry_time(
-    cluster: Cluster, block_file: BinaryIO
-) -> None:
+def fill_handshake_queue(cluster: Cluster) -> Connection:
+    """Returns the member whose offers are the last in the queue."""
     start_handshake(cluster)
     for index in range(MAX_WAITING_JOB_COUNT // MAX_PENDING_OFFER_COUNT):
         member = join_call(cluster, f"member-{index}", call=f"call-{index}")
@@ -90,7 +93,32 @@ def test_full_handshake_queue_refuses_all_but_resumptions_with_a_retry_time(
             member.publish_video()
         member.send_message("state", version=1)
         member.read_message("state_applied")
+    return member
 
+
+def test_livekit_join_waits_for_a_full_handshake_queue(
+    cluster: Cluster, block_file: BinaryIO
+) -> None:
+    """LiveKit's SDKs do not repeat a refused join."""
+    token = cluster.create_token("demo", "ann")
+    fill_handshake_queue(cluster)
+    url = f"{cluster.get_gateway_url(FIRST).replace('http', 'ws')}/rtc?protocol=15&sdk=swift"
+    release = threading.Timer(1.5, os.pwrite, [block_file.fileno(), bytes(8), 0])
+    release.start()
+    try:
+        connection = websocket.create_connection(
+            f"{url}&access_token={token}", TIMEOUT_SECONDS, http_no_proxy=["*"]
+        )
+    finally:
+        release.join()
+    with contextlib.closing(connection.sock):
+        assert connection.recv()[0] == JOIN_RESPONSE_TAG
+
+
+def test_full_handshake_queue_refuses_all_but_resumptions_with_a_retry_time(
+    cluster: Cluster, block_file: BinaryIO
+) -> None:
+    member = fill_handshake_queue(cluster)
     refused_join = join_call(cluster, "ann")
     assert len(refused_join.read_message("gateways")["gateways"]) == 2
     refused_standby, record = open_standby(cluster, "bob")

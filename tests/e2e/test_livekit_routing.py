@@ -12,10 +12,10 @@ import websocket
 
 from harness.local_cluster import wait_until
 from livekit_clients import LiveKitMeeting
+from signaling_client import JOIN_RESPONSE_TAG
 from tls_gateways import get_certificate_file, read_gateway_metric, start_with_tls
 
 GATEWAYS = [f"site-0-gateway-{index}" for index in range(3)]
-JOIN_RESPONSE_TAG = 0x0A
 REFRESH_TOKEN_TAG = b"\x82\x01"
 LEAVE_REQUEST = b"\x42\x00"
 

@@ -140,10 +140,11 @@ void LiveKitApi::handle_upgrade(const http::HttpRequest& request,
       LiveKitSignaling::kMaxMessageBytes);
   // It would notice a close frame only at its ping timeout.
   if (client.sdk() == lk::ClientInfo::ANDROID && !is_forwarded) websocket->omit_close_frame();
-  const auto create_signaling = [connect, websocket, turn = renew_turn_access(*config, *connect)] {
+  const auto create_signaling = [connect, websocket, is_forwarded,
+                                 turn = renew_turn_access(*config, *connect)] {
     return std::make_unique<LiveKitSignaling>(websocket, std::move(connect->token),
                                               std::move(connect->join),
-                                              connect->has_two_connections, turn);
+                                              connect->has_two_connections, turn, is_forwarded);
   };
   const auto serve_locally = [=, this] {
     websocket->set_receiver(

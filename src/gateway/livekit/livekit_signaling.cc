@@ -52,7 +52,8 @@ lk::ICEServer describe_turn_server(const TurnAccess& access) {
 
 LiveKitSignaling::LiveKitSignaling(std::shared_ptr<http::WebSocket> websocket,
                                    livekit::AccessToken token, lk::JoinRequest join_request,
-                                   bool has_two_connections, const std::optional<TurnAccess>& turn)
+                                   bool has_two_connections, const std::optional<TurnAccess>& turn,
+                                   bool is_forwarded)
     : SignalingSession(std::move(websocket)),
       token_(std::move(token)),
       join_request_(std::move(join_request)),
@@ -69,8 +70,10 @@ LiveKitSignaling::LiveKitSignaling(std::shared_ptr<http::WebSocket> websocket,
     token_.state.clear_stream_names();
     token_.state.clear_transports();
     token_.state.clear_sections();
-    token_.record.empty() ? add_request(JoinRequest{token_.jwt, kJoinTimeout})
-                          : resume_membership();
+    token_.record.empty()
+        ? add_request(
+              JoinRequest{.token = token_.jwt, .timeout = kJoinTimeout, .is_retried = is_forwarded})
+        : resume_membership();
   } else if (token_.record.empty() || token_.state.data().has_gap_blocks() ||
              token_.state.transports().size() < list_roles().size()) {
     end_session(lk::LeaveRequest::RECONNECT, lk::STATE_MISMATCH);

@@ -19,10 +19,10 @@ class LiveKitSignaling final : public SignalingSession {
   // Lets a load balancer see a drain first. Some SDKs rebuild everything after one refused attempt.
   static constexpr Duration kMigrationDelay = 1s;
 
-  // `turn` is for a client that reconnects.
+  // `turn` is for a client that reconnects. A gateway that has forwarded a join tries another next.
   LiveKitSignaling(std::shared_ptr<http::WebSocket> websocket, livekit::AccessToken token,
                    lk::JoinRequest join_request, bool has_two_connections = false,
-                   const std::optional<TurnAccess>& turn = {});
+                   const std::optional<TurnAccess>& turn = {}, bool is_forwarded = false);
 
   void handle_message(TimePoint now, std::string_view message, bool is_authorized,
                       std::string& type) override;

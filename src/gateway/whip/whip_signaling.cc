@@ -37,7 +37,7 @@ WhipSignaling::WhipSignaling(std::shared_ptr<http::WebSocket> websocket, const s
       offer_(std::move(offer)),
       location_(std::move(location)),
       respond_(std::move(respond)) {
-  add_request(JoinRequest{token, kJoinTimeout});
+  add_request(JoinRequest{.token = token, .timeout = kJoinTimeout, .is_retried = false});
 }
 
 void WhipSignaling::handle_event(TimePoint /*now*/, const Event& event) {

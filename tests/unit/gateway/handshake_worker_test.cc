@@ -100,7 +100,7 @@ TEST_F(HandshakeWorkerTest, DestroyedStrandGetsNoResult) {
   EXPECT_THAT(results_, ElementsAre("other"));
 }
 
-TEST_F(HandshakeWorkerTest, RefusesTheOldestTlsHandshakeThatHasNotStarted) {
+TEST_F(HandshakeWorkerTest, RunsStartedTlsHandshakesFirstAndRefusesNone) {
   block_worker();
   const auto post_step = [&](const std::string& name, bool is_first) {
     const auto step = [this, name](bool is_refused) {
@@ -108,14 +108,15 @@ TEST_F(HandshakeWorkerTest, RefusesTheOldestTlsHandshakeThatHasNotStarted) {
     };
     worker_.post_tls_step(step, is_first);
   };
+  constexpr size_t kFirstStepCount = 500;
   post_step("started", false);
-  for (size_t index = 0; index <= HandshakeWorker::kMaxFirstTlsStepCount; ++index)
-    post_step(std::to_string(index), true);
+  for (size_t index = 0; index < kFirstStepCount; ++index) post_step(std::to_string(index), true);
   post_step("also started", false);
   release_.set_value();
-  wait_for_results(HandshakeWorker::kMaxFirstTlsStepCount + 3);
+  wait_for_results(kFirstStepCount + 2);
+  EXPECT_THAT(results_, testing::Each(testing::Not(testing::StartsWith("refused"))));
   results_.resize(4);
-  EXPECT_THAT(results_, ElementsAre("refused 0", "started", "also started", "1"));
+  EXPECT_THAT(results_, ElementsAre("started", "also started", "0", "1"));
 }
 
 TEST_F(HandshakeWorkerTest, HasALowerPriorityThanItsCreator) {

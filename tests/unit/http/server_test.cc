@@ -145,6 +145,19 @@ TEST_F(ServerTest, SilentFloodClosesNoRequestInProgressOfItsOwnAddress) {
   EXPECT_EQ(started.receive_status(), 200);
 }
 
+TEST_F(ServerTest, LargeRequestsHaveALimitOfTheirOwn) {
+  start_server({.request_timeout = 1h, .max_upload_count = 4});
+  const RawConnection& small = open_connection("GET /inline HTTP/1.1\r\n");
+  const std::string header = "POST /echo HTTP/1.1\r\nContent-Length: 60000\r\n\r\nx";
+  for (int index = 0; index < 5; ++index) {
+    open_connection(header);
+    EXPECT_EQ(fetch_path("/inline").status, 200);
+  }
+  EXPECT_TRUE(connections[1].wait_for_close());
+  small.send_text("\r\n");
+  EXPECT_EQ(small.receive_status(), 200);
+}
+
 TEST_F(ServerTest, PeersThatDoNotReadOccupyNoThread) {
   start_server({.thread_count = 1, .request_timeout = 1h});
   EXPECT_EQ(open_connection("GET /large HTTP/1.1\r\n\r\n").receive_status(), 200);
