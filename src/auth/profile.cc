@@ -33,14 +33,18 @@ bool is_valid_utf8(std::string_view text) {
   }
 }
 
+bool is_valid_text(std::string_view text) {
+  return text.find('\0') == text.npos && is_valid_utf8(text);
+}
+
 bool is_valid_profile(const Profile& profile) {
   size_t size = profile.name.size() + profile.metadata.size();
   for (const auto& [key, value] : profile.attributes) {
-    if (key.empty() || !is_valid_utf8(key) || !is_valid_utf8(value)) return false;
+    if (key.empty() || !is_valid_text(key) || !is_valid_text(value)) return false;
     size += key.size() + value.size();
   }
   return size <= kMaxProfileBytes && profile.name.size() <= kMaxDisplayNameBytes &&
-         is_valid_utf8(profile.name) && is_valid_utf8(profile.metadata);
+         is_valid_text(profile.name) && is_valid_text(profile.metadata);
 }
 
 bool is_valid_update(const ProfileUpdate& update) {
@@ -50,8 +54,8 @@ bool is_valid_update(const ProfileUpdate& update) {
 
 std::string describe_profile_limits() {
   return fmt::format(
-      "a member's name, metadata and attributes must be UTF-8 of at most {} bytes in total, with "
-      "a name of at most {} bytes and no empty attribute key",
+      "a member's name, metadata and attributes must be UTF-8 without U+0000, of at most {} bytes "
+      "in total, with a name of at most {} bytes and no empty attribute key",
       kMaxProfileBytes, kMaxDisplayNameBytes);
 }
 

@@ -20,6 +20,8 @@ std::optional<TrackSource> parse_source(std::string_view name);
 std::vector<std::string> list_source_names(SourceMask sources);
 
 bool is_valid_utf8(std::string_view text);
+// UTF-8 without U+0000, at which the C interface would cut it.
+bool is_valid_text(std::string_view text);
 
 // Whether the texts are UTF-8 within the limits of listcast/member.h, and no attribute's key is
 // empty.

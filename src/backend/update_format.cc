@@ -113,6 +113,8 @@ directory::CallUpdate read_call_update(Action action, FieldReader& reader) {
   constexpr size_t kMaxSize = membership::CallSettings::kMaxMetadataSize;
   if (update.metadata && update.metadata->size() > kMaxSize)
     reject_field("metadata", fmt::format("at most {} bytes", kMaxSize));
+  if (update.metadata && !auth::is_valid_text(*update.metadata))
+    reject_field("metadata", "text without U+0000");
   if (action != Action::kCreate) return update;
   update.empty_timeout_s = reader.take_count("empty_timeout_s", kMaxTimeoutSeconds).value_or(0);
   update.departure_timeout_s =

@@ -64,6 +64,7 @@ TEST(TokenTest, LiveKitTokenIsRefusedWithItsCause) {
   EXPECT_THAT(get_livekit_error("", R"(,"roomJoin":false)"), HasSubstr("roomJoin"));
   EXPECT_THAT(get_livekit_error("", R"(,"canPublishSources":[1])"), HasSubstr("canPublishSources"));
   EXPECT_THAT(get_livekit_error(R"("attributes":{"a":1},)", ""), HasSubstr("attributes"));
+  EXPECT_THAT(get_livekit_error(R"("attributes":{"a\u0000":"b"},)", ""), HasSubstr("U+0000"));
   EXPECT_THAT(get_livekit_error(R"("name":")" + std::string(257, 'n') + "\",", ""),
               HasSubstr("256 bytes"));
 }
