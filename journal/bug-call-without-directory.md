@@ -20,6 +20,9 @@ A removed member is not in the roster, so its departure now keeps its three rela
 **Failed first version.** It sent every roster to every unconfirmed member. Three relays and several replicas then put unpaced copies of a 25 kB roster on a 2 Mbps downlink, and
 `KnownIssueBurstOfTheLargestRostersAppliesLate` went from 2.5 s to 34 versions behind. A relay now passes a roster of several datagrams only to gateways.
 
+**That was too narrow.** An independent tester found that SDK members which had all lost the directory never got a roster of over 1,100 bytes, so a muted member stayed audible (1,000 of 1,000 packets). The restriction now holds only while a member has the roster, and so can
+pass it on. `CallWithoutDirectoryGetsARosterOfSeveralDatagramsThroughItsRelays` fails without that. The cost is unpaced copies on the home links of such a call, twice per change.
+
 **Tests.** Both seeds pass, and fail as before with only the notice disabled. `CallWithoutDirectoryLearnsOfAKickAndOfItsEndThroughItsRelays` has the kick and the end. The other client tests drop the notices, which would
 hide a failure of the gossip.
 

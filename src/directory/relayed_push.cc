@@ -25,9 +25,11 @@ void RelayedPush::push_commit(const Commit& commit,
       membership::decode_roster(commit.value->roster()).value_or(membership::Roster{});
   MembersByRelay listed_members;
   MembersByRelay removed_members;
+  size_t informed_count = roster.members.size();
   for (const proto::MemberSecret* secret : members) {
     const MemberId id{secret->member_id()};
     if (const membership::Member* member = roster.find_member(id)) {
+      --informed_count;
       for (const RelayId relay : member->locators.relays) listed_members[relay].push_back(id);
     } else {
       for (const uint32_t relay : secret->relays())
@@ -36,19 +38,21 @@ void RelayedPush::push_commit(const Commit& commit,
   }
   membership::proto::Response response;
   response.set_signed_roster(commit.get_signed_roster());
-  send_notices(roster.call_id, listed_members, response);
+  send_notices(roster.call_id, listed_members, response, informed_count > 0);
   if (removed_members.empty()) return;
   response.set_removal_proof(membership::make_removal_proof(as_bytes(response.signed_roster())));
   response.clear_signed_roster();
-  send_notices(roster.call_id, removed_members, response);
+  send_notices(roster.call_id, removed_members, response, informed_count > 0);
 }
 
 void RelayedPush::send_notices(CallId call, const MembersByRelay& receivers,
-                               const membership::proto::Response& response) {
+                               const membership::proto::Response& response,
+                               bool has_informed_member) {
   const auto chunks = membership::split_response(response.SerializeAsString());
   auth::MemberNotice notice{topology::get_call_slot(call), call,
                             context_.get_wall_time() + auth::kClockLeeway};
-  notice.is_only_for_gateways = chunks.size() > 1;
+  // A member that has the roster passes it on at the rate of each home link.
+  notice.is_only_for_gateways = chunks.size() > 1 && has_informed_member;
   for (const cluster::RelayNode& relay : context_.options.cluster->relays) {
     const auto members = receivers.find(relay.id);
     if (members == receivers.end()) continue;

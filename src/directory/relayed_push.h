@@ -21,7 +21,7 @@ class RelayedPush {
   using MembersByRelay = std::map<RelayId, std::vector<MemberId>>;
 
   void send_notices(CallId call, const MembersByRelay& receivers,
-                    const membership::proto::Response& response);
+                    const membership::proto::Response& response, bool has_informed_member);
 
   NodeContext& context_;
   DatagramSink& sink_;

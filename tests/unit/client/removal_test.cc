@@ -69,6 +69,21 @@ TEST_P(RemovalTest, CallWithoutDirectoryLearnsOfAKickAndOfItsEndThroughItsRelays
   for (const size_t index : {1, 2}) EXPECT_TRUE(participants_[index].removal);
 }
 
+TEST_P(RemovalTest, CallWithoutDirectoryGetsARosterOfSeveralDatagramsThroughItsRelays) {
+  delivers_member_notices_ = true;
+  add_participants(3, 2);
+  join_all();
+  SourceFilter filter;
+  for (char letter = 'a'; letter < 'm'; ++letter) filter.identities.emplace_back(128, letter);
+  for (Participant& participant : participants_) participant.core.set_source_filter(now(), filter);
+  run_for(3s);
+  for (Participant& participant : participants_) participant.is_cut_off_from_directory = true;
+  remove_member(participants_[0]);
+  run_for(2s);
+  for (const size_t index : {1, 2})
+    EXPECT_EQ(participants_[index].core.get_roster().members.size(), 2);
+}
+
 TEST_P(RemovalTest, SilentMemberLearnsWithinTwoSecondsOfRegainingItsPeers) {
   add_participants(5, 2);
   join_all();
