@@ -54,7 +54,7 @@ void check_status(const HttpResponse& response) {
 HttpResponse AdminClient::send_request(Method method, const std::string& path,
                                        const QueryParameters& query,
                                        const std::string& body) const {
-  http::ClientRequest request{host, port, method, path, query, {}, body, timeout};
+  http::ClientRequest request{host, port, method, path, query, {}, body, timeout, stop_token};
   if (!body.empty()) request.header_fields["Content-Type"] = "application/json";
   if (token.empty()) return http::send_request(request);
   if (const auto nonce = nonce_cache.find_nonce(*this)) add_signature(token, *nonce, request);

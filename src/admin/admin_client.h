@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstdint>
 #include <nlohmann/json_fwd.hpp>
+#include <stop_token>
 #include <string>
 
 #include "admin/http.h"
@@ -20,6 +21,8 @@ struct AdminClient {
   std::string token;
   // Applies separately to connecting, to each read and to each write.
   std::chrono::milliseconds timeout{2000};
+  // A stop ends every request as a timeout does.
+  std::stop_token stop_token;
 
   // Returns the response whatever its status. Throws HttpError with status 0 if there is none.
   // Encode variable segments of `path` with encode_url_component().

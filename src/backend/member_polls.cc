@@ -43,8 +43,11 @@ void poll_replicas(const DirectoryAdmin& directory, const membership::Roster& ro
   const std::vector<size_t> nodes =
       membership::get_call_nodes(*directory.cluster, roster.call_name);
   std::mutex mutex;
+  // A silent replica would otherwise hold the caller's thread until its timeout.
+  std::stop_source completion;
   admin::visit_concurrently(nodes.size(), [&](size_t index) {
-    const admin::AdminClient client = directory.make_client(nodes[index], kHealthCheckTimeout);
+    admin::AdminClient client = directory.make_client(nodes[index], kHealthCheckTimeout);
+    client.stop_token = completion.get_token();
     for (Duration delay = kFirstPollDelay;;
          delay = std::min(2 * delay, directory::kTrackRequestInterval)) {
       Answer answer;
@@ -55,8 +58,8 @@ void poll_replicas(const DirectoryAdmin& directory, const membership::Roster& ro
         // Each member watches a majority, so another replica reaches it.
         return;
       }
-      if (const std::lock_guard lock(mutex); merge_answer(answer)) return;
-      if (io::read_clock() >= deadline) return;
+      if (const std::lock_guard lock(mutex); merge_answer(answer)) completion.request_stop();
+      if (completion.stop_requested() || io::read_clock() >= deadline) return;
       std::this_thread::sleep_for(delay);
     }
   });

@@ -59,13 +59,19 @@ http::HttpResponse forward_twirp_request(const cluster::ClusterConfig& cluster,
   const std::string nonce = absl::BytesToHexString(std::string(as_text(random.generate_key())));
   const std::string body = seal_request(derive_request_key(gateway_key, nonce), request);
 
-  for (const cluster::DirectoryNode* node : nodes) {
+  const size_t node_count = nodes.size();
+  for (size_t attempt = 0; attempt < nodes.size(); ++attempt) {
+    const cluster::DirectoryNode* node = nodes[attempt];
     const SocketAddress& address = node->admin_address.advertised;
     admin::AdminClient client{address.get_host(), address.port, gateway_key, kHealthCheckTimeout};
     bool is_sent = false;
     try {
-      // A paused node would accept the request and run it much later.
-      client.send_request(http::Method::kGet, "/healthz");
+      // A paused node would hold the request, and one without its peers would refuse it.
+      if (client.send_request(http::Method::kGet, "/readyz").status != 200 &&
+          attempt < node_count) {
+        nodes.push_back(node);
+        continue;
+      }
       client.timeout = kTimeout;
       is_sent = true;
       http::HttpResponse response =

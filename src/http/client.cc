@@ -42,6 +42,8 @@ HttpResponse exchange_messages(const ClientRequest& request) {
   };
   const auto finish_operation = [&] {
     context.restart();
+    error = asio::error::operation_aborted;
+    const std::stop_callback stop_context(request.stop_token, [&] { context.stop(); });
     context.run();
     if (error) throw boost::system::system_error(error);
     return transferred_size;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <stop_token>
 
 #include "http/message.h"
 
@@ -19,6 +20,8 @@ struct ClientRequest {
   std::string body;
   // Applies separately to connecting, to sending, and to each 64 KiB of the response.
   std::chrono::milliseconds timeout{2000};
+  // A stop ends the request as a timeout does.
+  std::stop_token stop_token;
 
   // Returns the path with the query.
   std::string format_target() const;

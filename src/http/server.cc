@@ -212,7 +212,7 @@ class Server::Implementation {
         if (header.body_size > kMaxHeaderBytes) wait_for_upload(*connection);
         header.request.body = co_await read_body(*connection, header.body_size);
         connection->leave_list();
-        response = co_await dispatch_request(entry, header.request);
+        response = co_await dispatch_request(*connection, entry, header.request);
       }
     } catch (const std::exception& error) {
       response = make_error_response(error);
@@ -229,17 +229,23 @@ class Server::Implementation {
     co_return header.is_keep_alive;
   }
 
-  awaitable<HttpResponse> dispatch_request(RouteEntry& entry, const HttpRequest& request) {
+  awaitable<HttpResponse> dispatch_request(Connection& connection, RouteEntry& entry,
+                                           const HttpRequest& request) {
     const auto* handler = std::get_if<RequestHandler>(&entry.handler);
     if (handler != nullptr && entry.execution == Execution::kEventLoop)
       co_return (*handler)(request);
+    // After a pause of this process, the client may have sent this change and later ones elsewhere.
+    if (entry.route.method != Method::kGet) check_peer(connection);
+    const std::chrono::milliseconds age = connection.stream.read_input_age();
+    if (age > options_.request_timeout)
+      throw HttpError(503, fmt::format("the request has waited for {} ms", age.count()));
     if (entry.pending_request_count >= options_.max_pending_request_count) {
       throw HttpError(503, fmt::format("{} requests for {} are already pending",
                                        entry.pending_request_count, entry.route.pattern));
     }
     ++entry.pending_request_count;
     const absl::Cleanup end_request = [&entry] { --entry.pending_request_count; };
-    const auto deadline = std::chrono::steady_clock::now() + options_.request_timeout;
+    const auto deadline = std::chrono::steady_clock::now() - age + options_.request_timeout;
     if (handler == nullptr)
       co_return co_await await_response(std::get<DeferredHandler>(entry.handler), request,
                                         deadline);

@@ -105,6 +105,10 @@ bool Stream::has_peer_closed() {
   return poll(&request, 1, 0) > 0;
 }
 
+std::chrono::milliseconds Stream::read_input_age() const {
+  return io::read_input_age(layers_->tcp.socket().native_handle());
+}
+
 uint64_t Stream::read_received_size() const {
   return io::read_received_size(layers_->tcp.socket().native_handle());
 }

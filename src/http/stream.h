@@ -49,6 +49,8 @@ class Stream {
   bool is_open() const;
   // Whether the peer's FIN has arrived, also behind unread data.
   bool has_peer_closed();
+  // The time since the last input arrived at the kernel.
+  std::chrono::milliseconds read_input_age() const;
   // Counts TLS overhead and unread input too.
   uint64_t read_received_size() const;
   std::chrono::microseconds read_min_round_trip_time() const;

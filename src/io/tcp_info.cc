@@ -16,6 +16,10 @@ tcp_info read_tcp_info(int descriptor) {
 
 }  // namespace
 
+std::chrono::milliseconds read_input_age(int descriptor) {
+  return std::chrono::milliseconds(read_tcp_info(descriptor).tcpi_last_data_recv);
+}
+
 uint64_t read_received_size(int descriptor) {
   return read_tcp_info(descriptor).tcpi_bytes_received;
 }

@@ -164,6 +164,40 @@ TEST_F(ServerTest, PeersThatDoNotReadOccupyNoThread) {
   EXPECT_EQ(fetch_path("/large").body.size(), kLargeBodyBytes);
 }
 
+// A blocked event loop stands for a paused process.
+TEST(PausedServerTest, RunsNoChangeThatItsClientHasAbandonedOrThatIsOlderThanTheTimeout) {
+  std::binary_semaphore pause_start(0);
+  std::binary_semaphore pause_end(0);
+  std::atomic<int> change_count = 0;
+  Server server({.request_timeout = 1s});
+  server.add_route({Method::kPost, "/change"}, [&](const HttpRequest&) {
+    ++change_count;
+    return HttpResponse{};
+  });
+  const auto pause_server = [&](const HttpRequest&) {
+    pause_start.release();
+    pause_end.acquire();
+    return HttpResponse{};
+  };
+  server.add_route({.pattern = "/pause"}, pause_server, Execution::kEventLoop);
+  server.start();
+  const RawConnection pausing(server.get_port());
+  pausing.send_text("GET /pause HTTP/1.1\r\n\r\n");
+  pause_start.acquire();
+  constexpr std::string_view kChange = "POST /change HTTP/1.1\r\n\r\n";
+  const RawConnection old(server.get_port());
+  old.send_text(kChange);
+  std::this_thread::sleep_for(1200ms);
+  RawConnection(server.get_port()).send_text(kChange);
+  pause_end.release();
+  EXPECT_EQ(old.receive_status(), 503);
+  const RawConnection current(server.get_port());
+  current.send_text(kChange);
+  EXPECT_EQ(current.receive_status(), 200);
+  server.stop();
+  EXPECT_EQ(change_count, 1);
+}
+
 TEST_F(ServerTest, LimitsPendingRequestsPerRoute) {
   start_server({.max_pending_request_count = 1});
   open_connection("GET /block HTTP/1.1\r\n\r\n");
