@@ -45,6 +45,9 @@ std::vector<std::string> format_livekit_events(const directory::EventBatch& batc
   // Indexed by CallEvent::Type.
   constexpr std::array kEventNames = {"participant_joined", "participant_left", "room_finished",
                                       "room_started"};
+  // A restore does not know whether the ordinary event was sent, and another id would bill again.
+  constexpr std::array kLostEventNames = {"participant_joined", "participant_lost", "room_lost",
+                                          "room_started"};
   std::vector<Roster> rosters;
   rosters.reserve(batch.values.size());
   for (const directory::ValuePointer& value : batch.values)
@@ -54,9 +57,10 @@ std::vector<std::string> format_livekit_events(const directory::EventBatch& batc
     const Roster roster = select_roster(rosters, event);
     livekit::proto::WebhookEvent message;
     *message.mutable_room() = livekit::describe_room(roster);
-    message.set_created_at(event.time_ms / 1000);
+    message.set_created_at(event.earliest_end_ms.value_or(event.time_ms) / 1000);
     const auto add_body = [&](CallEvent::Type type, std::string_view id_suffix) {
-      message.set_event(kEventNames.at(to_integer(type)));
+      message.set_event(
+          (event.earliest_end_ms ? kLostEventNames : kEventNames).at(to_integer(type)));
       message.set_id("EV_" + format_event_id(event).append(id_suffix));
       bodies.push_back(livekit::serialize_json_message(message, /*is_twirp_response=*/false));
     };

@@ -21,8 +21,6 @@ constexpr size_t kLiveKitBatchSize = 4;
 // Each request costs a TLS handshake, so a small batch is followed by a pause.
 constexpr Duration kBatchInterval = 100ms;
 constexpr std::chrono::milliseconds kRequestTimeout = 10s;
-constexpr Duration kMinRetryDelay = 500ms;
-constexpr Duration kMaxRetryDelay = 15s;
 
 std::string compute_signature(const std::string& key, const std::string& content) {
   crypto_auth_hmacsha256_state state;
@@ -33,9 +31,14 @@ std::string compute_signature(const std::string& key, const std::string& content
   return "v1," + absl::Base64Escape(std::string(as_text(digest)));
 }
 
-std::string serialize_events(const directory::EventBatch& batch) {
+// Whether the status says that the receiver would accept no other event either.
+bool is_receiver_unavailable(int status) {
+  return status == 429 || (status >= 502 && status <= 504);
+}
+
+std::string serialize_events(std::span<const directory::CallEvent> batch) {
   nlohmann::json events = nlohmann::json::array();
-  for (const directory::CallEvent& event : batch.events) events.push_back(format_event(event));
+  for (const directory::CallEvent& event : batch) events.push_back(format_event(event));
   return http::serialize_json({{"events", std::move(events)}});
 }
 
@@ -56,8 +59,8 @@ http::HeaderFields sign_webhook(const std::vector<std::string>& keys, const std:
           {"webhook-signature", fmt::to_string(fmt::join(signatures, " "))}};
 }
 
-WebhookSender::WebhookSender(WebhookConfig config, cluster::TokenKey token_key, io::EventLoop& loop)
-    : config_(std::move(config)), token_key_(std::move(token_key)), loop_(loop) {
+WebhookTarget::WebhookTarget(WebhookConfig config, cluster::TokenKey token_key)
+    : config_(std::move(config)), token_key_(std::move(token_key)) {
   try {
     client_ = std::make_unique<http::AsyncClient>(config_.ca_file);
   } catch (const std::invalid_argument& error) {
@@ -65,54 +68,9 @@ WebhookSender::WebhookSender(WebhookConfig config, cluster::TokenKey token_key, 
   }
 }
 
-void WebhookSender::exchange_batches(TimePoint now, directory::Replica& replica,
-                                     WebhookStatus& status) {
-  std::erase_if(requests_, [&](Request& request) {
-    if (request.result.wait_for(0s) != std::future_status::ready) return false;
-    const std::string error = request.result.get();
-    const directory::EventBatch& batch = request.batch;
-    replica.finish_events(now, batch, error.empty());
-    if (error.empty()) {
-      if (!status.error.empty()) spdlog::info("the webhook accepts events again");
-      status.delivered_event_count += batch.events.size();
-      if (std::exchange(retry_delay_, {}) > 0s) request_time_ = now;
-    } else {
-      if (status.error.empty()) spdlog::warn("the webhook fails, so events are kept: {}", error);
-      ++status.failed_request_count;
-      retry_delay_ = std::clamp(2 * retry_delay_, kMinRetryDelay, kMaxRetryDelay);
-      request_time_ = now + retry_delay_;
-    }
-    status.error = error;
-    return true;
-  });
-  const size_t batch_size = config_.is_livekit ? kLiveKitBatchSize : kBatchSize;
-  // A receiver that fails gets one request at a time.
-  while (now >= request_time_ && requests_.size() < (retry_delay_ > 0s ? 1 : kMaxRequestCount)) {
-    directory::EventBatch batch = replica.take_events(now, batch_size);
-    if (batch.events.empty()) break;
-    if (batch.events.size() < batch_size) request_time_ = now + kBatchInterval;
-    start_request(std::move(batch));
-  }
-}
-
-void WebhookSender::cancel_requests(TimePoint now, directory::Replica& replica) {
-  for (const Request& request : requests_) replica.finish_events(now, request.batch, false);
-}
-
-void WebhookSender::start_request(directory::EventBatch batch) {
-  const auto bodies = std::make_shared<const std::vector<std::string>>(
-      config_.is_livekit ? format_livekit_events(batch) : std::vector{serialize_events(batch)});
-  const auto promise = std::make_shared<std::promise<std::string>>();
-  requests_.push_back({std::move(batch), promise->get_future()});
-  post_bodies(bodies, 0, [&loop = loop_, promise](const std::string& error) {
-    promise->set_value(error);
-    loop.post([] {});
-  });
-}
-
-void WebhookSender::post_bodies(const Bodies& bodies, size_t index,
+void WebhookTarget::post_bodies(const Bodies& bodies, size_t index, const std::string& error,
                                 const http::AsyncClient::ErrorHandler& finish_request) {
-  if (index == bodies->size()) return finish_request("");
+  if (index == bodies->size()) return finish_request(error);
   const std::string& body = (*bodies)[index];
   const WallTime now = io::read_wall_clock();
   http::HeaderFields fields =
@@ -120,13 +78,91 @@ void WebhookSender::post_bodies(const Bodies& bodies, size_t index,
           ? http::HeaderFields{{"Content-Type", "application/webhook+json"},
                                {"Authorization", auth::create_webhook_token(token_key_, body, now)}}
           : sign_webhook(config_.keys, body, now);
+  const auto handle_status = [=, this](int status) {
+    post_bodies(bodies, is_receiver_unavailable(status) ? bodies->size() : index + 1,
+                status / 100 == 2 ? error : fmt::format("status {}", status), finish_request);
+  };
   try {
-    client_->post_body(
-        config_.url, std::move(fields), body, kRequestTimeout,
-        [=, this] { post_bodies(bodies, index + 1, finish_request); }, finish_request);
-  } catch (const std::system_error& error) {
-    finish_request(error.what());
+    client_->post_body(config_.url, std::move(fields), body, kRequestTimeout, handle_status,
+                       finish_request);
+  } catch (const std::system_error& failure) {
+    finish_request(failure.what());
   }
+}
+
+void WebhookSender::set_target(std::shared_ptr<WebhookTarget> target) {
+  if (!target || !target_ ||
+      target->get_config().url.to_string() != target_->get_config().url.to_string()) {
+    first_attempts_ = repetitions_ = {};
+  }
+  target_ = std::move(target);
+}
+
+void WebhookSender::exchange_batches(TimePoint now, directory::Replica& replica,
+                                     WebhookStatus& status) {
+  std::erase_if(requests_, [&](Request& request) {
+    const bool is_finished = request.result.wait_for(0s) == std::future_status::ready;
+    if (is_finished) finish_request(now, request, replica, status);
+    return is_finished;
+  });
+  if (!target_) return status.error.clear();
+  const size_t batch_size = target_->get_config().is_livekit ? kLiveKitBatchSize : kBatchSize;
+  while (may_start_request(now, first_attempts_)) {
+    directory::EventBatch batch = replica.take_events(now, batch_size);
+    if (batch.events.empty()) break;
+    if (batch.events.size() < batch_size) first_attempts_.request_time = now + kBatchInterval;
+    start_request(std::move(batch), first_attempts_);
+  }
+  while (may_start_request(now, repetitions_)) {
+    directory::EventBatch batch = replica.take_deferred_events(now);
+    if (batch.events.empty()) break;
+    start_request(std::move(batch), repetitions_);
+  }
+}
+
+void WebhookSender::finish_request(TimePoint now, Request& request, directory::Replica& replica,
+                                   WebhookStatus& status) {
+  const std::string error = request.result.get();
+  if (error.empty()) {
+    replica.finish_events(now, request.batch, /*is_delivered=*/true);
+    if (!status.error.empty()) spdlog::info("the webhook accepts events again");
+    status.delivered_event_count += request.batch.events.size();
+    for (Pacer* pacer : {&first_attempts_, &repetitions_}) {
+      if (pacer->retry_delay > 0s) *pacer = {};
+    }
+  } else {
+    replica.defer_events(now, request.batch);
+    if (status.error.empty()) spdlog::warn("the webhook fails, so events are kept: {}", error);
+    ++status.failed_request_count;
+    request.pacer->retry_delay = directory::extend_retry_delay(request.pacer->retry_delay);
+    request.pacer->request_time = now + request.pacer->retry_delay;
+  }
+  status.error = error;
+}
+
+// While its requests fail, a pacer has one at a time.
+bool WebhookSender::may_start_request(TimePoint now, const Pacer& pacer) const {
+  const size_t count = std::ranges::count(requests_, &pacer, &Request::pacer);
+  return now >= pacer.request_time && count < (pacer.retry_delay > 0s ? 1 : kMaxRequestCount);
+}
+
+void WebhookSender::start_request(directory::EventBatch batch, Pacer& pacer) {
+  const auto bodies = std::make_shared<std::vector<std::string>>();
+  if (target_->get_config().is_livekit) {
+    *bodies = format_livekit_events(batch);
+  } else if (&pacer == &first_attempts_) {
+    bodies->push_back(serialize_events(batch.events));
+  } else {
+    // The receiver may have rejected only one of them.
+    for (const directory::CallEvent& event : batch.events)
+      bodies->push_back(serialize_events({&event, 1}));
+  }
+  const auto promise = std::make_shared<std::promise<std::string>>();
+  requests_.push_back({std::move(batch), &pacer, target_, promise->get_future()});
+  target_->post_bodies(bodies, 0, "", [&loop = loop_, promise](const std::string& error) {
+    promise->set_value(error);
+    loop.post([] {});
+  });
 }
 
 }  // namespace listcast::backend

@@ -20,44 +20,69 @@ struct WebhookStatus {
   std::string error;
 };
 
+// One configuration of the webhook, with its client.
+class WebhookTarget {
+ public:
+  using Bodies = std::shared_ptr<const std::vector<std::string>>;
+
+  // Throws std::runtime_error if the CA file cannot be loaded.
+  WebhookTarget(WebhookConfig config, cluster::TokenKey token_key);
+  ~WebhookTarget() { client_->stop(); }
+
+  const WebhookConfig& get_config() const { return config_; }
+  // Posts the bodies from `index` on, in order, also after one that the receiver rejects. Then
+  // calls `finish_request` with the last error, which is `error` at first. It also runs on the
+  // client's thread.
+  void post_bodies(const Bodies& bodies, size_t index, const std::string& error,
+                   const http::AsyncClient::ErrorHandler& finish_request);
+
+ private:
+  const WebhookConfig config_;
+  const cluster::TokenKey token_key_;
+  std::unique_ptr<http::AsyncClient> client_;
+};
+
 // Posts a replica's events to the webhook. It runs on the thread of `loop`, which outlives it.
 class WebhookSender {
  public:
-  // Throws std::runtime_error if the CA file cannot be loaded.
-  WebhookSender(WebhookConfig config, cluster::TokenKey token_key, io::EventLoop& loop);
+  explicit WebhookSender(io::EventLoop& loop) : loop_(loop) {}
 
-  ~WebhookSender() { client_->stop(); }
-
+  // Requests in progress continue at their own target. `target` is null without a webhook.
+  void set_target(std::shared_ptr<WebhookTarget> target);
   // Reports the finished requests to `replica`, and starts new ones. Call it after each iteration
   // of the loop, which a finished request ends.
   void exchange_batches(TimePoint now, directory::Replica& replica, WebhookStatus& status);
-  // Returns the unfinished batches to `replica`. Only the destructor may follow.
-  void cancel_requests(TimePoint now, directory::Replica& replica);
+  // For a replica that is replaced.
+  void discard_requests() { requests_.clear(); }
 
  private:
+  // Paces either the first attempts or the repetitions, so that an event that the receiver always
+  // rejects delays no first attempt.
+  struct Pacer {
+    // Not zero while these requests fail.
+    Duration retry_delay{};
+    // No request starts before it.
+    TimePoint request_time;
+  };
+
   struct Request {
     directory::EventBatch batch;
+    Pacer* pacer = nullptr;
+    std::shared_ptr<WebhookTarget> target;
     // The error, or an empty string.
     std::future<std::string> result;
   };
 
-  using Bodies = std::shared_ptr<const std::vector<std::string>>;
+  void finish_request(TimePoint now, Request& request, directory::Replica& replica,
+                      WebhookStatus& status);
+  bool may_start_request(TimePoint now, const Pacer& pacer) const;
+  void start_request(directory::EventBatch batch, Pacer& pacer);
 
-  void start_request(directory::EventBatch batch);
-  // Posts the bodies from `index` on, in order, until one fails. It also runs on the client's
-  // thread.
-  void post_bodies(const Bodies& bodies, size_t index,
-                   const http::AsyncClient::ErrorHandler& finish_request);
-
-  const WebhookConfig config_;
-  const cluster::TokenKey token_key_;
   io::EventLoop& loop_;
+  std::shared_ptr<WebhookTarget> target_;
   std::vector<Request> requests_;
-  // Not zero while the receiver fails.
-  Duration retry_delay_{};
-  // No request starts before it.
-  TimePoint request_time_;
-  std::unique_ptr<http::AsyncClient> client_;
+  Pacer first_attempts_;
+  Pacer repetitions_;
 };
 
 }  // namespace listcast::backend

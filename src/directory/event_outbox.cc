@@ -47,7 +47,7 @@ void EventOutbox::handle_change(const std::string& register_name) {
   const Register* entry = shard != nullptr ? shard->find_register(register_name) : nullptr;
   if (entry == nullptr || entry->value == nullptr || entry->value->events().empty()) {
     if (const auto erased = registers_.extract(register_name))
-      checks_.erase({erased.mapped().check_time, register_name});
+      get_checks(erased.mapped()).erase({erased.mapped().check_time, register_name});
     return;
   }
   const auto [iterator, is_new] = registers_.try_emplace(register_name, PendingRegister{shard});
@@ -70,14 +70,14 @@ void EventOutbox::handle_change(const std::string& register_name) {
   }
 }
 
-EventBatch EventOutbox::take_events(size_t target_count) {
+EventBatch EventOutbox::collect_events(const Checks& checks, size_t target_count) {
   EventBatch batch;
   for (size_t check_count = 0; check_count < kMaxOperationCount; ++check_count) {
     if (batch.events.size() >= target_count || operation_count_ >= kMaxOperationCount ||
-        checks_.empty() || checks_.begin()->first > context_.now) {
+        checks.empty() || checks.begin()->first > context_.now) {
       break;
     }
-    const std::string name = checks_.begin()->second;
+    const std::string name = checks.begin()->second;
     // A purge erases a value without a notice.
     handle_change(name);
     if (const auto pending = registers_.find(name); pending != registers_.end())
@@ -91,10 +91,23 @@ void EventOutbox::finish_events(const EventBatch& batch, bool is_delivered) {
     const auto iterator = registers_.find(name);
     if (iterator == registers_.end()) continue;
     PendingRegister& pending = iterator->second;
+    schedule_check(name, pending, kNever);
+    if (is_delivered) pending.retry_delay = {};
     schedule_check(name, pending, context_.now);
     if (!is_delivered) continue;
     pending.delivered_version = std::max(pending.delivered_version, version);
     erase_delivered_events(name, pending);
+  }
+}
+
+void EventOutbox::defer_events(const EventBatch& batch) {
+  for (const auto& [name, version] : batch.sources) {
+    const auto iterator = registers_.find(name);
+    if (iterator == registers_.end()) continue;
+    PendingRegister& pending = iterator->second;
+    schedule_check(name, pending, kNever);
+    pending.retry_delay = extend_retry_delay(pending.retry_delay);
+    schedule_check(name, pending, context_.now + pending.retry_delay);
   }
 }
 
@@ -104,8 +117,8 @@ void EventOutbox::handle_timeout() {
 
 void EventOutbox::schedule_check(const std::string& name, PendingRegister& pending,
                                  TimePoint time) {
-  checks_.erase({std::exchange(pending.check_time, time), name});
-  if (time != kNever) checks_.emplace(time, name);
+  get_checks(pending).erase({std::exchange(pending.check_time, time), name});
+  if (time != kNever) get_checks(pending).emplace(time, name);
 }
 
 TimePoint EventOutbox::find_arrival_time(std::string_view call_name, uint64_t version) const {

@@ -16,8 +16,10 @@ class EventOutbox {
 
   // The register may have a new value or commit.
   void handle_change(const std::string& register_name);
-  // See Replica for both.
-  EventBatch take_events(size_t target_count);
+  // See Replica for these four.
+  EventBatch take_events(size_t target_count) { return collect_events(checks_, target_count); }
+  EventBatch take_deferred_events() { return collect_events(deferred_checks_, 1); }
+  void defer_events(const EventBatch& batch);
   void finish_events(const EventBatch& batch, bool is_delivered);
   size_t get_register_count() const { return registers_.size(); }
 
@@ -35,12 +37,20 @@ class EventOutbox {
     std::map<uint64_t, TimePoint> arrival_times;
     // This node has delivered the events up to this version, or saved them in an overflow register.
     uint64_t delivered_version = 0;
-    // Its entry in checks_, or kNever while a batch has its events.
+    // Its entry in get_checks, or kNever while a batch has its events.
     TimePoint check_time = kNever;
+    // Not zero if the last delivery of its events has failed.
+    Duration retry_delay{};
     bool is_overflowing = false;
     bool is_erasing = false;
   };
 
+  using Checks = std::set<std::pair<TimePoint, std::string>>;
+
+  Checks& get_checks(const PendingRegister& pending) {
+    return pending.retry_delay > 0s ? deferred_checks_ : checks_;
+  }
+  EventBatch collect_events(const Checks& checks, size_t target_count);
   void schedule_check(const std::string& name, PendingRegister& pending, TimePoint time);
   TimePoint find_arrival_time(std::string_view call_name, uint64_t version) const;
   bool is_own_turn(const PendingRegister& pending) const;
@@ -56,7 +66,8 @@ class EventOutbox {
   const PeerNetwork& network_;
   Proposer& proposer_;
   absl::node_hash_map<std::string, PendingRegister> registers_;
-  std::set<std::pair<TimePoint, std::string>> checks_;
+  Checks checks_;
+  Checks deferred_checks_;
   TimerQueue<std::function<void()>> operations_;
   size_t operation_count_ = 0;
 };

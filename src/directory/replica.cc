@@ -563,6 +563,14 @@ void Replica::finish_events(TimePoint now, const EventBatch& batch, bool is_deli
   implementation_->advance_time(now).outbox_.finish_events(batch, is_delivered);
 }
 
+void Replica::defer_events(TimePoint now, const EventBatch& batch) {
+  implementation_->advance_time(now).outbox_.defer_events(batch);
+}
+
+EventBatch Replica::take_deferred_events(TimePoint now) {
+  return implementation_->advance_time(now).outbox_.take_deferred_events();
+}
+
 std::vector<CallInstance> Replica::find_instances(const std::vector<CallId>& call_ids) const {
   return select_instances(implementation_->context_, call_ids);
 }

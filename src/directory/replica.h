@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -157,6 +158,11 @@ struct CallEvent {
 
   friend bool operator==(const CallEvent&, const CallEvent&) = default;
 };
+
+// Returns the delay that follows a failed delivery of events, after the previous `delay`.
+constexpr Duration extend_retry_delay(Duration delay) {
+  return std::clamp<Duration>(2 * delay, 500ms, 15s);
+}
 
 struct EventBatch {
   std::vector<CallEvent> events;
@@ -332,6 +338,10 @@ class Replica {
   // `target_count`. Call it a few times per second, and finish_events for each batch with events.
   EventBatch take_events(TimePoint now, size_t target_count);
   void finish_events(TimePoint now, const EventBatch& batch, bool is_delivered);
+  // Instead of finish_events, for a batch whose delivery has failed. After a delay that grows with
+  // their failures, take_deferred_events returns the events of one of its registers at a time.
+  void defer_events(TimePoint now, const EventBatch& batch);
+  EventBatch take_deferred_events(TimePoint now);
 
  private:
   class Implementation;

@@ -130,7 +130,7 @@ class AsyncClient::Implementation {
   }
 
   awaitable<void> post_body(Url url, HeaderFields header_fields, std::string body,
-                            milliseconds timeout, std::function<void()> handle_success) {
+                            milliseconds timeout, std::function<void(int status)> handle_status) {
     const std::shared_ptr<Stream> stream = co_await open_stream(url, timeout);
     beast::http::request<beast::http::string_body> request(beast::http::verb::post, url.path, 11,
                                                            std::move(body));
@@ -141,9 +141,7 @@ class AsyncClient::Implementation {
     co_await beast::http::async_write(*stream, request, use_awaitable);
     beast::flat_buffer buffer;
     const auto parser = co_await read_final_header(*stream, buffer, UINT64_MAX);
-    const unsigned status = parser->get().result_int();
-    if (status / 100 != 2) throw std::runtime_error(fmt::format("status {}", status));
-    handle_success();
+    handle_status(static_cast<int>(parser->get().result_int()));
   }
 
   awaitable<void> open_websocket(Url url, milliseconds timeout, WebSocketHandler handle_open,
@@ -215,11 +213,11 @@ void AsyncClient::fetch_body(Url url, size_t max_size, milliseconds timeout,
 }
 
 void AsyncClient::post_body(Url url, HeaderFields header_fields, std::string body,
-                            milliseconds timeout, std::function<void()> handle_success,
+                            milliseconds timeout, std::function<void(int status)> handle_status,
                             ErrorHandler handle_error) {
   implementation_->start_task(
       implementation_->post_body(std::move(url), std::move(header_fields), std::move(body), timeout,
-                                 std::move(handle_success)),
+                                 std::move(handle_status)),
       std::move(handle_error));
 }
 

@@ -26,9 +26,9 @@ class AsyncClient {
   // Sends a GET. A status other than 200, or a body above `max_size`, is a failure.
   void fetch_body(Url url, size_t max_size, std::chrono::milliseconds timeout,
                   std::function<void(std::string body)> handle_body, ErrorHandler handle_error);
-  // Sends a POST. A status other than 2xx is a failure, and the response's body is not read.
+  // Sends a POST. The response's body is not read.
   void post_body(Url url, HeaderFields header_fields, std::string body,
-                 std::chrono::milliseconds timeout, std::function<void()> handle_success,
+                 std::chrono::milliseconds timeout, std::function<void(int status)> handle_status,
                  ErrorHandler handle_error);
   // `handle_open` gets an empty request. `timeout` also limits the silence of the open connection.
   void open_websocket(Url url, std::chrono::milliseconds timeout, WebSocketHandler handle_open,

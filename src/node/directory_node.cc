@@ -99,7 +99,7 @@ class DirectoryNode {
     add_relays(*config_.cluster);
     const backend::BackendConfig backend = load_backend_config();
     config_.has_webhook = backend.webhook.has_value();
-    webhook_ = create_webhook_sender(backend, config_);
+    webhook_.set_target(create_webhook_target(backend, config_));
     try {
       start_replica(*open_database());
     } catch (const directory::DiskError& error) {
@@ -148,7 +148,7 @@ class DirectoryNode {
       if (replica_) {
         replica_->set_wall_time(now, wall_time);
         replica_->handle_timeout(now);
-        if (webhook_) webhook_->exchange_batches(now, *replica_, status_.webhook);
+        webhook_.exchange_batches(now, *replica_, status_.webhook);
         if (now >= status_time_) {
           status_time_ = now + kStatusInterval;
           report_overflow(now);
@@ -175,10 +175,10 @@ class DirectoryNode {
                                  : backend::load_backend_config(backend_file_);
   }
 
-  std::unique_ptr<backend::WebhookSender> create_webhook_sender(
+  static std::shared_ptr<backend::WebhookTarget> create_webhook_target(
       const backend::BackendConfig& backend, const directory::ReplicaOptions& config) {
-    return backend.webhook ? std::make_unique<backend::WebhookSender>(
-                                 *backend.webhook, config.keys.token.front(), loop_)
+    return backend.webhook ? std::make_shared<backend::WebhookTarget>(*backend.webhook,
+                                                                      config.keys.token.front())
                            : nullptr;
   }
 
@@ -347,13 +347,12 @@ class DirectoryNode {
       const bool needs_restart = replica_ && replica_->needs_restart(config);
       const backend::BackendConfig backend = load_backend_config();
       config.has_webhook = backend.webhook.has_value();
-      std::unique_ptr<backend::WebhookSender> webhook = create_webhook_sender(backend, config);
+      std::shared_ptr<backend::WebhookTarget> webhook = create_webhook_target(backend, config);
       add_relays(*config.cluster);
       apply_api_config(backend, config);
-      if (webhook_ && replica_) webhook_->cancel_requests(io::read_clock(), *replica_);
-      webhook_ = std::move(webhook);
-      if (!webhook_) status_.webhook.error.clear();
+      webhook_.set_target(std::move(webhook));
       if (needs_restart) {
+        webhook_.discard_requests();
         // The next replica adopts the new placement when it loads the disk.
         stop_replica(0s);
       } else if (replica_) {
@@ -455,7 +454,7 @@ class DirectoryNode {
   std::unique_ptr<admin::AdminServer> api_;
   std::optional<admin::PeriodicTask> config_task_;
   // Each is null unless the backend file has its table.
-  std::unique_ptr<backend::WebhookSender> webhook_;
+  backend::WebhookSender webhook_{loop_};
   std::unique_ptr<backend::BackendServer> backend_server_;
   std::future<void> reopening_;
 };

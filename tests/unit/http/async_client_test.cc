@@ -29,7 +29,10 @@ std::string post_to_receiver(const std::string& response) {
   client.post_body(
       Url::parse("http://127.0.0.1:" + std::to_string(acceptor.local_endpoint().port()))
           .append_path("/hook"),
-      {}, "end", 20s, [&] { result.set_value("accepted"); },
+      {}, "end", 20s,
+      [&](int status) {
+        result.set_value(status / 100 == 2 ? "accepted" : "status " + std::to_string(status));
+      },
       [&](const std::string& error) { result.set_value(error); });
   tcp::socket socket = acceptor.accept();
   std::string request;
