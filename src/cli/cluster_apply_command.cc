@@ -8,13 +8,11 @@
 #include "admin/visit_concurrently.h"
 #include "cli/common_options.h"
 #include "cli/node_requests.h"
+#include "cli/operator_file.h"
 #include "cli/table.h"
-#include "cluster/cluster_file.h"
-#include "cluster/merge.h"
 #include "cluster/reload.h"
 #include "cluster/text_file.h"
 #include "fleet/config_client.h"
-#include "fleet/config_service.h"
 #include "io/clock.h"
 
 namespace listcast::cli {
@@ -27,24 +25,6 @@ using nlohmann::json;
 constexpr Duration kPollInterval = 250ms;
 // Each conflict means that the cluster has saved another change.
 constexpr int kMaxAttemptCount = 10;
-
-// Returns the cluster's file with the edits that `file` has had since it was applied or fetched.
-ClusterConfig merge_file(const std::filesystem::path& file, const ClusterConfig& edited,
-                         const ClusterConfig& stored) {
-  const ClusterConfig base = cluster::load_cluster_config(get_base_file(file));
-  if (edited.revision < base.revision) {
-    throw cluster::ConfigError(fmt::format(
-        "{} has revision {}, but revision {} has been applied; to return to this file's content, "
-        "set `revision = {}` in it",
-        file.string(), edited.revision, base.revision, base.revision + 1));
-  }
-  return cluster::merge_changes(base, edited, stored);
-}
-
-ClusterConfig fetch_running_config(const ClusterConfig& config, const ClusterKeys& keys) {
-  const std::vector<SocketAddress> nodes = fleet::list_config_nodes(config);
-  return fleet::fetch_first_config(nodes, &config, keys);
-}
 
 // Returns the problem of each node that does not run one of `fingerprints`.
 std::map<std::string, std::string> find_stale_nodes(const std::vector<NodeSummary>& nodes,
@@ -67,7 +47,7 @@ std::string explain_stale_node(const NodeSummary& node, const ClusterKeys& keys)
   const std::optional<admin::HttpError> error = reload_node(node, keys);
   if (error) return describe_reload_error(*error);
   return "runs another file: it reaches no directory node's admin port, runs release 0.5.0, or has "
-         "a cluster file of this or a higher revision";
+         "a copied cluster file with edits that the directory lacks";
 }
 
 class ApplyCommand final : public Command {
@@ -114,25 +94,37 @@ class ApplyCommand final : public Command {
   ClusterConfig save_file(const ClusterKeys& keys, std::set<std::string>& previous_names) const {
     const std::filesystem::path file = options_.get_cluster_file();
     const cluster::EditLock lock(file);
-    const ClusterConfig edited = options_.load_config();
+    const OperatorFile operator_file(file);
+    const ClusterConfig& edited = operator_file.get_file().config;
     for (int attempt = 1;; ++attempt) {
-      const std::optional<ClusterConfig> stored = fleet::fetch_stored_config(edited, keys);
-      const ClusterConfig current = stored ? *stored : fetch_running_config(edited, keys);
+      // A node without a majority may have an earlier file, or none. The directory then refuses it
+      // as a base.
+      const fleet::ServedConfig base = fleet::fetch_config(
+          fleet::fetch_revisions(fleet::list_config_nodes(edited)).front().node, &edited, keys);
+      const ClusterConfig& current = base.file.config;
       for (const NodeSummary& node : cluster::list_nodes(current)) previous_names.insert(node.name);
-      if (stored && edited != current && !std::filesystem::exists(get_base_file(file))) {
+      // Release 0.6.0 does not say whether a file is stored.
+      const bool needs_merge = base.is_stored && current.revision > 0 && edited != current;
+      if (needs_merge && !operator_file.get_base() &&
+          operator_file.get_file().base != base.file.base) {
         throw cluster::ConfigError(fmt::format(
             "{} may lack changes of the cluster's revision {}; run `listcast cluster fetch`, which "
             "replaces it, and edit again",
             file.string(), current.revision));
       }
+      const ClusterConfig next =
+          needs_merge && operator_file.get_base() ? operator_file.merge_edits(current) : edited;
       try {
-        ClusterConfig saved = fleet::submit_file(
-            current, keys,
-            stored && edited != current ? merge_file(file, edited, current) : edited);
-        cluster::save_cluster_config(get_base_file(file), edited);
+        ClusterConfig saved =
+            fleet::submit_file(current, keys, {base, next, {cluster::compute_version(edited)}})
+                .config;
+        operator_file.save_config(saved, saved);
         return saved;
       } catch (const admin::HttpError& error) {
-        if (error.get_code() == fleet::kConflictCode && attempt < kMaxAttemptCount) continue;
+        if (error.get_code() == fleet::kConflictCode && attempt < kMaxAttemptCount) {
+          std::this_thread::sleep_for(kPollInterval);
+          continue;
+        }
         throw CommandError(
             get_exit_code(error),
             fmt::format("the change may or may not be saved, so repeat the command: {}",
@@ -184,26 +176,36 @@ class FetchCommand final : public Command {
   ExitCode run_command() override {
     const std::filesystem::path file = options_.get_cluster_file();
     const cluster::EditLock lock(file);
-    const ClusterConfig edited = options_.load_config();
+    const OperatorFile operator_file(file);
+    const ClusterConfig& edited = operator_file.get_file().config;
     const ClusterKeys keys = options_.load_keys();
     cluster::require_keys(keys, cluster::KeyRole::kGateway);
-    const std::optional<ClusterConfig> stored = fleet::fetch_stored_config(edited, keys);
-    if (!stored) {
+    const auto [node, report] = fleet::fetch_revisions(fleet::list_config_nodes(edited)).front();
+    if (report.version.revision == 0 && report.is_confirmed) {
       throw CommandError(ExitCode::kNotFound,
                          "the directory stores no cluster file: nothing was applied or registered");
     }
-    const bool has_base = std::filesystem::exists(get_base_file(file));
-    const ClusterConfig config = has_base ? merge_file(file, edited, *stored) : *stored;
-    if (!has_base && config != edited) {
+    const std::optional<ClusterConfig>& base = operator_file.get_base();
+    if (!report.is_confirmed && report.version.revision < std::max(base ? base->revision : 0, 1U)) {
+      throw CommandError(ExitCode::kUnavailable,
+                         fmt::format("the directory has no majority, and the nodes that answer "
+                                     "know of no later file than {}",
+                                     file.string()));
+    }
+    const ClusterConfig stored = fleet::fetch_config(node, &edited, keys).file.config;
+    const ClusterConfig config = base ? operator_file.merge_edits(stored) : stored;
+    if (!base && config != edited) {
       std::filesystem::copy_file(file, file.string() + ".previous",
                                  std::filesystem::copy_options::overwrite_existing);
     }
-    // With the base first, a crash in between would make the next apply undo the cluster's changes.
-    if (config != edited) cluster::save_cluster_config(file, config);
-    cluster::save_cluster_config(get_base_file(file), *stored);
-    options_.print_result({{"revision", stored->revision}, {"has_edits", config != *stored}},
-                          fmt::format("{}: revision {}{}\n", file.string(), stored->revision,
-                                      config != *stored ? ", with edits to apply" : ""));
+    operator_file.save_config(config, stored);
+    options_.print_result(
+        {{"revision", stored.revision},
+         {"has_edits", config != stored},
+         {"confirmed", report.is_confirmed}},
+        fmt::format("{}: revision {}{}{}\n", file.string(), stored.revision,
+                    config != stored ? ", with edits to apply" : "",
+                    report.is_confirmed ? "" : "; unconfirmed, as the directory has no majority"));
     return ExitCode::kSuccess;
   }
 

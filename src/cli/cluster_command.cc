@@ -10,6 +10,7 @@
 #include "cluster/reload.h"
 #include "cluster/text_file.h"
 #include "cluster/validate.h"
+#include "cluster/versioned_config.h"
 
 namespace listcast::cli {
 namespace {
@@ -70,8 +71,9 @@ class GenerateCommand final : public Command {
     std::filesystem::create_directories(directory);
     cluster::save_cluster_keys(keys_file, keys);
     try {
-      cluster::save_cluster_config(cluster_file, config);
-      cluster::save_cluster_config(get_base_file(cluster_file), config);
+      cluster::save_versioned_config(cluster_file, cluster::make_base_config(config));
+      cluster::save_versioned_config(get_base_file(cluster_file),
+                                     cluster::make_base_config(config));
     } catch (const std::system_error&) {
       for (const std::filesystem::path& file : {cluster_file, keys_file}) {
         if (std::filesystem::exists(file))

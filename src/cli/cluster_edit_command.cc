@@ -6,11 +6,11 @@
 #include "cli/common_options.h"
 #include "cli/node_requests.h"
 #include "cli/table.h"
-#include "cluster/cluster_file.h"
 #include "cluster/edit.h"
 #include "cluster/reload.h"
 #include "cluster/text_file.h"
 #include "cluster/validate.h"
+#include "cluster/versioned_config.h"
 
 namespace listcast::cli {
 namespace {
@@ -45,7 +45,7 @@ class EditCommand : public Command {
     const Edit edit = edit_config(config);
     ++config.revision;
     cluster::check_directory_reload(previous, config);
-    cluster::save_cluster_config(options_.get_cluster_file(), config);
+    cluster::save_edited_config(options_.get_cluster_file(), config);
     options_.print_result(
         {{edit.verb, edit.node_names}},
         fmt::format("{}: {} {}\n{}Run `listcast cluster apply`.\n",

@@ -65,11 +65,11 @@ cluster::ClusterConfig CommonOptions::load_config() const {
   return cluster::load_cluster_config(get_cluster_file());
 }
 
-cluster::ClusterConfig CommonOptions::load_node_config(
-    const std::filesystem::path& data_directory) const {
-  const auto copy = cluster::ConfigSource("", data_directory).get_config();
+cluster::ClusterConfig CommonOptions::load_node_config(const std::filesystem::path& data_directory,
+                                                       const std::string& node_name) const {
+  const auto copy = cluster::ConfigSource("", data_directory, node_name).get_state().config;
   if (copy && !std::filesystem::exists(cluster_file_)) return *copy;
-  return cluster::ConfigSource(get_cluster_file(), data_directory).load_config();
+  return cluster::ConfigSource(get_cluster_file(), data_directory, node_name).load_config();
 }
 
 cluster::ClusterKeys CommonOptions::load_keys() const {
@@ -107,14 +107,14 @@ node::NodeOptions NodeProcessOptions::get_node_options(bool needs_data_directory
   }
   const std::filesystem::path cluster_file = files_.get_cluster_file();
   return {cluster_file, files_.get_keys_file(), name_, data_directory_,
-          std::make_shared<cluster::ConfigSource>(cluster_file, data_directory_)};
+          std::make_shared<cluster::ConfigSource>(cluster_file, data_directory_, name_)};
 }
 
 node::NodeOptions NodeProcessOptions::get_options_without_file(
     const std::string& default_name) const {
-  return {"the directory's cluster file", files_.get_keys_file(),
-          name_.empty() ? default_name : name_, data_directory_,
-          std::make_shared<cluster::ConfigSource>("", data_directory_)};
+  const std::string name = name_.empty() ? default_name : name_;
+  return {"the directory's cluster file", files_.get_keys_file(), name, data_directory_,
+          std::make_shared<cluster::ConfigSource>("", data_directory_, name)};
 }
 
 }  // namespace listcast::cli

@@ -40,7 +40,8 @@ class CommonOptions {
 
   cluster::ClusterConfig load_config() const;
   // Returns what the node of `data_directory` would load. A registered one has no cluster file.
-  cluster::ClusterConfig load_node_config(const std::filesystem::path& data_directory) const;
+  cluster::ClusterConfig load_node_config(const std::filesystem::path& data_directory,
+                                          const std::string& node_name) const;
   cluster::ClusterKeys load_keys() const;
   // Returns the bearer token of the operator HTTP API.
   std::string load_admin_token() const;

@@ -4,12 +4,12 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/common_options.h"
-#include "cluster/cluster_file.h"
 #include "cluster/key_lists.h"
 #include "cluster/key_rotation.h"
 #include "cluster/keys_file.h"
 #include "cluster/reload.h"
 #include "cluster/text_file.h"
+#include "cluster/versioned_config.h"
 
 namespace listcast::cli {
 namespace {
@@ -84,7 +84,7 @@ class RotateCommand final : public Command {
     const bool is_changed = cluster::compute_fingerprint(config) != previous_fingerprint;
     if (is_changed) {
       ++config.revision;
-      cluster::save_cluster_config(options_.get_cluster_file(), config);
+      cluster::save_edited_config(options_.get_cluster_file(), config);
     }
     std::vector<std::string> files;
     // Each stage of a directory key changes the cluster file, maybe in the interrupted attempt.

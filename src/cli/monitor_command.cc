@@ -22,9 +22,9 @@ cluster::ClusterKeys load_monitor_keys(const node::NodeOptions& options) {
 }
 
 void reload_files(const node::NodeOptions& options, monitor::Monitor& monitor) {
-  monitor.run_reload([&] {
+  monitor.run_reload(options.wrap_reload([&] {
     monitor.reload_cluster(options.config_source->load_config(), load_monitor_keys(options));
-  });
+  }));
 }
 
 class MonitorCommand final : public Command {

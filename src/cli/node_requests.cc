@@ -73,8 +73,9 @@ std::string describe_reload_error(const admin::HttpError& error) {
 cluster::ClusterConfig find_newest_config(cluster::ClusterConfig config,
                                           const cluster::ClusterKeys& keys) {
   try {
-    std::optional<cluster::ClusterConfig> stored = fleet::fetch_stored_config(config, keys);
-    return stored && stored->revision > config.revision ? std::move(*stored) : std::move(config);
+    std::optional<cluster::VersionedConfig> stored = fleet::fetch_stored_config(config, keys);
+    return stored && stored->config.revision > config.revision ? std::move(stored->config)
+                                                               : std::move(config);
   } catch (const std::runtime_error&) {
     // The nodes of `config` may work without the directory.
     return config;

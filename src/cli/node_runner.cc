@@ -6,15 +6,19 @@
 
 #include <CLI/App.hpp>
 #include <csignal>
+#include <future>
 #include <nlohmann/json.hpp>
 
 #include "admin/periodic_task.h"
+#include "admin/relay_ping.h"
 #include "cli/node_requests.h"
 #include "cluster/keys_file.h"
 #include "cluster/validate.h"
+#include "directory/record_database.h"
 #include "fleet/config_client.h"
 #include "fleet/config_follower.h"
 #include "fleet/local_host.h"
+#include "fleet/node_start.h"
 #include "http/url.h"
 #include "io/clock.h"
 #include "io/event_loop.h"
@@ -29,6 +33,8 @@ using cluster::ClusterKeys;
 
 constexpr Duration kRetryInterval = 1s;
 constexpr Duration kDeregistrationTimeout = 10s;
+// The directory saves one batch per second.
+constexpr Duration kInterruptedDeregistrationTimeout = 1500ms;
 
 std::string check_directory_url(const std::string& text) {
   try {
@@ -39,18 +45,6 @@ std::string check_directory_url(const std::string& text) {
   return "expected the http:// URL of a directory node's admin address, found " + text;
 }
 
-void adopt_stored_config(const node::NodeOptions& options) {
-  cluster::ConfigSource& source = *options.config_source;
-  const auto known_config = source.get_config();
-  try {
-    std::optional<ClusterConfig> config =
-        fleet::fetch_stored_config(*known_config, cluster::load_cluster_keys(options.keys_file));
-    if (config && config->revision > known_config->revision) source.adopt_config(*config);
-  } catch (const std::runtime_error& error) {
-    spdlog::warn("cannot read the directory's cluster file: {}", error.what());
-  }
-}
-
 bool is_registered(const ClusterConfig& config, const fleet::Registration& registration) {
   if (cluster::find_node(config.sites, registration.site) == nullptr) return false;
   ClusterConfig next = config;
@@ -58,58 +52,69 @@ bool is_registered(const ClusterConfig& config, const fleet::Registration& regis
   return next == config;
 }
 
-// Two hosts with one host name would otherwise take the entry from each other.
+// Two hosts with one host name would otherwise take the entry from each other. The firewall may
+// close a relay's admin port to other relays. The directory asks a gateway itself.
 void check_name_is_free(const ClusterConfig& config, const ClusterKeys& keys,
                         const std::string& name) {
   const std::vector<NodeSummary> nodes = cluster::list_nodes(config);
   const NodeSummary* node = cluster::find_node(nodes, name);
   if (node == nullptr) return;
+  const cluster::RelayNode* relay = cluster::find_node(config.relays, name);
+  std::future<bool> answers_ping = std::async(std::launch::async, [relay] {
+    return relay != nullptr && admin::ping_relay(relay->client_address.advertised);
+  });
   const std::string state = monitor::inspect_node(*node, {"", keys}).state;
-  if (state == "unreachable" || state == "unauthorized") return;
+  if ((state == "unreachable" || state == "unauthorized") && !answers_ping.get()) return;
   throw CommandError(ExitCode::kFailure,
                      fmt::format("{} already runs at {}; stop it, or choose another --name", name,
                                  node->admin_address.to_string()));
 }
 
-void deregister_node(const node::NodeOptions& options, const fleet::Registration& registration) {
+void deregister_node(const node::NodeOptions& options, const fleet::Registration& registration,
+                     const fleet::DeadlineSource& get_deadline) {
   cluster::ConfigSource& source = *options.config_source;
-  for (const TimePoint deadline = io::read_clock() + kDeregistrationTimeout;;) {
+  while (true) {
     try {
-      source.adopt_config(fleet::submit_deregistration(
-          *source.get_config(), cluster::load_cluster_keys(options.keys_file), registration));
+      source.store_config(fleet::submit_deregistration(
+          source.load_config(), cluster::load_cluster_keys(options.keys_file), registration,
+          get_deadline));
       return spdlog::info("{} has left the cluster file", options.name);
     } catch (const std::runtime_error& error) {
-      if (dynamic_cast<const HttpError*>(&error) == nullptr || io::read_clock() >= deadline)
-        return spdlog::warn("{} stays in the cluster file: {}", options.name, error.what());
+      if (dynamic_cast<const HttpError*>(&error) == nullptr ||
+          io::read_clock() + kRetryInterval >= get_deadline())
+        return spdlog::warn("{} may stay in the cluster file: {}", options.name, error.what());
     }
     std::this_thread::sleep_for(kRetryInterval);
   }
 }
 
-}  // namespace
-
-bool run_following_node(const node::NodeOptions& options, const NodeFunction& run_node) {
-  cluster::ConfigSource& source = *options.config_source;
-  const auto is_listed = [&] {
-    return cluster::find_node(cluster::list_nodes(source.load_config()), options.name) != nullptr;
-  };
-  if (!is_listed()) {
-    adopt_stored_config(options);
-    // The node reports that error.
-    if (!is_listed()) {
-      run_node(options);
-      return false;
-    }
-  }
+// Returns whether a revision has removed the node.
+bool follow_directory(const node::NodeOptions& options, bool is_registered,
+                      const NodeFunction& run_node) {
   // The follower's thread must not take the node's signals.
   const io::SignalReader signals{SIGHUP, SIGINT, SIGTERM};
-  fleet::ConfigFollower follower(source, options.keys_file, options.name);
+  fleet::ConfigFollower follower(*options.config_source, options.keys_file, options.name,
+                                 is_registered);
   // Nodes that start together poll at different times.
   const admin::PeriodicTask task(SystemRandom().draw_duration(0s, kRetryInterval),
                                  fleet::ConfigFollower::kTickInterval,
                                  [&] { follower.handle_tick(io::read_clock()); });
+  const absl::Cleanup stop_follower = [&] { follower.request_stop(); };
   run_node(options);
   return follower.is_removed();
+}
+
+}  // namespace
+
+void run_following_node(const node::NodeOptions& options, const NodeFunction& run_node) {
+  const ClusterKeys keys = cluster::load_cluster_keys(options.keys_file);
+  const io::SignalReader signals{SIGHUP, SIGINT, SIGTERM};
+  fleet::select_start_config(*options.config_source, options.name, keys,
+                             directory::RecordDatabase::exists(options.data_directory));
+  const std::vector<NodeSummary> nodes = cluster::list_nodes(options.config_source->load_config());
+  // The node reports that error.
+  if (cluster::find_node(nodes, options.name) == nullptr) return run_node(options);
+  follow_directory(options, /*is_registered=*/false, run_node);
 }
 
 void RegistrationOptions::add_options(CLI::App& app) {
@@ -158,7 +163,7 @@ void RegistrationOptions::run_node(const NodeFunction& run_node) {
     return;
   }
   const char* kind = registration_.is_gateway ? "gateway" : "relay";
-  const node::NodeOptions options = node_options_.get_options_without_file(
+  node::NodeOptions options = node_options_.get_options_without_file(
       fmt::format("{}-{}-{}", registration_.site, kind, fleet::get_host_name())
           .substr(0, cluster::kMaxNameSize));
   cluster::validate_name("--name", registration_.name = options.name);
@@ -168,22 +173,37 @@ void RegistrationOptions::run_node(const NodeFunction& run_node) {
   io::SignalReader stop_signals{SIGINT, SIGTERM};
   io::EventLoop loop;
   loop.add_reader(stop_signals.get_descriptor(), [] {});
+  std::optional<int> stop_signal;
+  const auto read_stop_signal = [&] {
+    if (stop_signal != SIGINT) {
+      if (const std::optional<int> signal = stop_signals.read_signal()) stop_signal = signal;
+    }
+    return stop_signal;
+  };
+  options.report_interrupt = [&] { stop_signal = SIGINT; };
   std::string logged_problem;
   for (bool is_done = false; !is_done;) {
     try {
-      register_node(options);
+      register_node(options, [&] { return read_stop_signal() ? TimePoint() : kNever; });
       is_done = true;
     } catch (const HttpError& error) {
       if (error.get_status() == 401) throw;
+      if (stop_signal) return;
       if (std::exchange(logged_problem, error.what()) != error.what())
         spdlog::warn("{} waits for the directory: {}", options.name, error.what());
       loop.run_once(io::read_clock() + kRetryInterval);
-      if (stop_signals.read_signal()) return;
+      if (read_stop_signal()) return;
     }
   }
-  const absl::Cleanup leave_cluster = [&] { deregister_node(options, registration_); };
+  const absl::Cleanup leave_cluster = [&] {
+    deregister_node(options, registration_, [&, start_time = io::read_clock()] {
+      return start_time + (read_stop_signal() == SIGINT ? kInterruptedDeregistrationTimeout
+                                                        : kDeregistrationTimeout);
+    });
+  };
+  if (stop_signal) return;
   // A supervisor then restarts it, which repairs a directory that has lost its registrations.
-  if (run_following_node(options, run_node)) {
+  if (follow_directory(options, /*is_registered=*/true, run_node)) {
     throw CommandError(
         ExitCode::kFailure,
         fmt::format(
@@ -211,29 +231,51 @@ std::vector<SocketAddress> RegistrationOptions::list_directory_nodes(
   return nodes;
 }
 
-void RegistrationOptions::register_node(const node::NodeOptions& options) {
+void RegistrationOptions::register_node(const node::NodeOptions& options,
+                                        const fleet::DeadlineSource& get_deadline) {
   cluster::ConfigSource& source = *options.config_source;
   const ClusterKeys keys = cluster::load_cluster_keys(options.keys_file);
-  if (source.get_config()) adopt_stored_config(options);
-  const auto known_config = source.get_config();
-  const std::vector<SocketAddress> nodes = list_directory_nodes(known_config.get());
+  cluster::FilePointer file = source.get_state().files.followed;
+  const std::vector<SocketAddress> nodes = list_directory_nodes(file ? &file->config : nullptr);
   registration_.host = host_.empty()
                            ? cluster::Host{fleet::find_source_address(nodes)}
                            : cluster::parse_host("--host", host_, {}, cluster::resolve_host_name);
-  if (known_config && is_registered(*known_config, registration_)) {
-    return check_name_is_free(*known_config, keys, options.name);
+  try {
+    const auto [node, report] = fleet::fetch_revisions(nodes).front();
+    // The node's own token verifies the file, since it may have missed a key rotation.
+    if (!file || report.is_confirmed || report.supersedes(file.get())) {
+      file = std::make_shared<cluster::VersionedConfig>(
+          fleet::fetch_config(node, /*current=*/nullptr, keys).file);
+    }
+    if (report.is_confirmed || !is_registered(file->config, registration_)) {
+      check_name_is_free(file->config, keys, options.name);
+      return source.adopt_config(submit_registration(file->config, keys, get_deadline));
+    }
+  } catch (const HttpError& error) {
+    if (error.get_status() == 401 || !file || !is_registered(file->config, registration_)) throw;
   }
-  const ClusterConfig config = fleet::fetch_first_config(nodes, /*current=*/nullptr, keys);
-  check_name_is_free(config, keys, options.name);
-  ClusterConfig saved_config = fleet::submit_registration(config, keys, registration_);
-  if (!is_registered(saved_config, registration_)) {
-    throw CommandError(
-        ExitCode::kFailure,
-        fmt::format("another host has just registered as {}; choose another --name", options.name));
+  // A listed node needs no directory.
+  check_name_is_free(file->config, keys, options.name);
+  registration_.secret.clear();
+  source.adopt_config(file);
+}
+
+cluster::FilePointer RegistrationOptions::submit_registration(
+    const ClusterConfig& config, const ClusterKeys& keys,
+    const fleet::DeadlineSource& get_deadline) {
+  SystemRandom random;
+  if (registration_.secret.empty())
+    registration_.secret = fmt::format("{:x}{:x}", random(), random());
+  auto file = std::make_shared<cluster::VersionedConfig>(
+      fleet::submit_registration(config, keys, registration_, get_deadline));
+  if (!is_registered(file->config, registration_)) {
+    throw CommandError(ExitCode::kFailure,
+                       fmt::format("another host has just registered as {}; choose another --name",
+                                   registration_.name));
   }
-  source.adopt_config(std::move(saved_config));
-  spdlog::info("{} is in revision {} of the cluster file", options.name,
-               source.get_config()->revision);
+  spdlog::info("{} is in revision {} of the cluster file", registration_.name,
+               file->config.revision);
+  return file;
 }
 
 }  // namespace listcast::cli

@@ -4,16 +4,15 @@
 #include <functional>
 
 #include "cli/common_options.h"
-#include "fleet/registration.h"
+#include "fleet/config_client.h"
 
 namespace listcast::cli {
 
 // Returns when the node has stopped.
 using NodeFunction = std::function<void(const node::NodeOptions&)>;
 
-// If the cluster file lacks the node, it first asks the directory for a later one. Returns whether
-// a revision has removed the node.
-bool run_following_node(const node::NodeOptions& options, const NodeFunction& run_node);
+// It first asks the directory for a later cluster file.
+void run_following_node(const node::NodeOptions& options, const NodeFunction& run_node);
 
 // The options of a relay or gateway, which can also add itself to the cluster.
 class RegistrationOptions {
@@ -28,7 +27,10 @@ class RegistrationOptions {
   // Returns the addresses of the URLs, and then those of the directory nodes in `known_config`.
   std::vector<SocketAddress> list_directory_nodes(const cluster::ClusterConfig* known_config) const;
   // Throws admin::HttpError if another attempt may succeed.
-  void register_node(const node::NodeOptions& options);
+  void register_node(const node::NodeOptions& options, const fleet::DeadlineSource& get_deadline);
+  cluster::FilePointer submit_registration(const cluster::ClusterConfig& config,
+                                           const cluster::ClusterKeys& keys,
+                                           const fleet::DeadlineSource& get_deadline);
 
   NodeProcessOptions node_options_;
   fleet::Registration registration_;

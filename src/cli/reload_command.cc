@@ -6,6 +6,7 @@
 #include "admin/visit_concurrently.h"
 #include "cli/common_options.h"
 #include "cli/node_requests.h"
+#include "cli/operator_file.h"
 #include "cli/table.h"
 #include "monitor/node_report.h"
 
@@ -35,9 +36,9 @@ class ReloadCommand final : public Command {
 
   ExitCode run_command() override {
     const cluster::ClusterKeys keys = options_.load_keys();
-    const cluster::ClusterConfig config = is_local_
-                                              ? options_.load_node_config(data_directory_)
-                                              : find_newest_config(options_.load_config(), keys);
+    const cluster::ClusterConfig config =
+        is_local_ ? options_.load_node_config(data_directory_, names_.front())
+                  : OperatorFile(options_.get_cluster_file()).find_expected_config(keys);
     std::vector<NodeSummary> nodes = select_nodes(config, names_);
     for (NodeSummary& node : nodes) {
       const bool is_gateway = node.key_role == cluster::KeyRole::kGateway;

@@ -7,6 +7,7 @@
 #include "cli/backup_files.h"
 #include "cli/common_options.h"
 #include "cli/node_requests.h"
+#include "cli/restored_config.h"
 #include "cli/shard_installer.h"
 #include "cluster/reload.h"
 #include "directory/restore.h"
@@ -159,7 +160,9 @@ class RestoreCommand final : public Command {
     const Backup disks = read_surviving_disks(nodes, reports);
     if (file_backup) check_origin(*file_backup, disks, has_directory_id(reports));
     check_need(disks, has_directory_id(reports));
-    const Backup& source = file_backup ? *file_backup : disks;
+    Backup source = file_backup ? std::move(*file_backup) : Backup(disks);
+    update_cluster_file(source, disks, cluster::load_versioned_config(options_.get_cluster_file()),
+                        options_.load_keys());
 
     SystemRandom random;
     directory::RestoreOptions options = make_restore_options(nodes, reports);

@@ -14,6 +14,7 @@
 #include "cluster/keys_file.h"
 #include "cluster/node_list.h"
 #include "cluster/text_file.h"
+#include "cluster/versioned_config.h"
 #include "crypto/keys.h"
 
 namespace listcast::cli {
@@ -154,7 +155,7 @@ void replace_generated_cluster(const fs::path& directory, const cluster::Cluster
   }
   for (const fs::path& path : generated_paths) fs::remove_all(path);
   cluster::save_cluster_keys(directory / kKeysFileName, keys);
-  cluster::save_cluster_config(directory / kClusterFileName, config);
+  cluster::save_versioned_config(directory / kClusterFileName, cluster::make_base_config(config));
   cluster::write_text_file(directory / kMarkerFileName, compute_file_digest(directory),
                            fs::perms::owner_read | fs::perms::owner_write);
 }

@@ -6,6 +6,7 @@
 
 #include "cli/common_options.h"
 #include "cli/node_requests.h"
+#include "cli/operator_file.h"
 #include "cli/table.h"
 #include "cluster/reload.h"
 #include "io/clock.h"
@@ -122,14 +123,15 @@ class StatusCommand final : public Command {
   }
 
   ExitCode run_command() override {
-    cluster::ClusterConfig config = options_.load_config();
+    const OperatorFile file(options_.get_cluster_file());
+    cluster::ClusterConfig config;
     LocalFiles files{.keys = options_.load_keys()};
     cluster::require_keys(files.keys, cluster::KeyRole::kMonitor);
     std::vector<NodeSummary> nodes;
     std::vector<NodeReport> reports;
     const TimePoint deadline = io::read_clock() + std::chrono::seconds(wait_seconds_);
     while (true) {
-      config = find_newest_config(std::move(config), files.keys);
+      config = file.find_expected_config(files.keys);
       files.cluster_fingerprint = cluster::compute_fingerprint(config);
       nodes = select_nodes(config, names_);
       reports = inspect_nodes(nodes, files);

@@ -38,7 +38,7 @@ class TurnCommand final : public Command {
     }
     options_.listen_address = *address;
     options_.tls = tls_.get_options();
-    options_.load_config = [this] { return files_.load_node_config(gateway_data_directory_); };
+    options_.load_config = [this] { return files_.load_node_config(gateway_data_directory_, ""); };
     options_.load_keys = [this] { return files_.load_keys(); };
     node::run_turn_server(options_);
     return ExitCode::kSuccess;

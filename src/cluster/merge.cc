@@ -14,21 +14,20 @@
 namespace listcast::cluster {
 namespace {
 
+using Conflicts = std::vector<std::string>;
+
 template <typename Value>
 const Value& merge_value(std::string_view subject, const Value& base, const Value& edited,
-                         const Value& current) {
-  if (edited == base) return current;
-  if (current == base || current == edited) return edited;
-  throw ConfigError(fmt::format(
-      "{} has changed both in this file and in the cluster; undo that edit, run `listcast cluster "
-      "fetch`, and edit again",
-      subject));
+                         const Value& current, Conflicts& conflicts) {
+  if (current == base) return edited;
+  if (edited != base && edited != current) conflicts.emplace_back(subject);
+  return current;
 }
 
 // The nodes of `current` keep their order, and the added ones follow.
 template <typename Node>
 std::vector<Node> merge_nodes(const std::vector<Node>& base, const std::vector<Node>& edited,
-                              const std::vector<Node>& current) {
+                              const std::vector<Node>& current, Conflicts& conflicts) {
   std::vector<std::string_view> names;
   std::map<std::string_view, std::array<std::optional<Node>, 3>> versions;
   for (size_t index = 0; const std::vector<Node>* nodes : {&current, &edited, &base}) {
@@ -41,7 +40,7 @@ std::vector<Node> merge_nodes(const std::vector<Node>& base, const std::vector<N
   std::vector<Node> merged;
   for (const std::string_view name : names) {
     const auto& [current_node, edited_node, base_node] = versions[name];
-    if (const auto& node = merge_value(name, base_node, edited_node, current_node))
+    if (const auto& node = merge_value(name, base_node, edited_node, current_node, conflicts))
       merged.push_back(*node);
   }
   return merged;
@@ -52,9 +51,10 @@ std::vector<RelayNode> erase_ids(std::vector<RelayNode> relays) {
   return relays;
 }
 
-void merge_relays(const ClusterConfig& base, const ClusterConfig& edited, ClusterConfig& config) {
-  std::vector<RelayNode> relays =
-      merge_nodes(erase_ids(base.relays), erase_ids(edited.relays), erase_ids(config.relays));
+void merge_relays(const ClusterConfig& base, const ClusterConfig& edited, ClusterConfig& config,
+                  Conflicts& conflicts) {
+  std::vector<RelayNode> relays = merge_nodes(erase_ids(base.relays), erase_ids(edited.relays),
+                                              erase_ids(config.relays), conflicts);
   // `config` collects every id that has been used.
   for (RelayNode& relay : relays) {
     if (const RelayNode* known = find_node(config.relays, relay.name)) {
@@ -77,24 +77,50 @@ void merge_relays(const ClusterConfig& base, const ClusterConfig& edited, Cluste
 }  // namespace
 
 ClusterConfig merge_changes(const ClusterConfig& base, const ClusterConfig& edited,
-                            const ClusterConfig& current) {
+                            const ClusterConfig& current, Conflicts* reported_conflicts) {
+  Conflicts conflicts;
   ClusterConfig config = current;
   const auto merge_field = [&](std::string_view subject, auto field) {
-    config.*field = merge_value(subject, base.*field, edited.*field, current.*field);
+    config.*field = merge_value(subject, base.*field, edited.*field, current.*field, conflicts);
   };
   merge_field("name", &ClusterConfig::name);
   merge_field("[relay]", &ClusterConfig::relay);
   merge_field("[directory]", &ClusterConfig::directory);
-  merge_field("[[directories]]", &ClusterConfig::directories);
   merge_field("[[directory_keys]]", &ClusterConfig::directory_keys);
-  config.sites = merge_nodes(base.sites, edited.sites, current.sites);
-  config.gateways = merge_nodes(base.gateways, edited.gateways, current.gateways);
-  config.monitors = merge_nodes(base.monitors, edited.monitors, current.monitors);
-  merge_relays(base, edited, config);
+  config.directories =
+      merge_nodes(base.directories, edited.directories, current.directories, conflicts);
+  config.sites = merge_nodes(base.sites, edited.sites, current.sites, conflicts);
+  config.gateways = merge_nodes(base.gateways, edited.gateways, current.gateways, conflicts);
+  config.monitors = merge_nodes(base.monitors, edited.monitors, current.monitors, conflicts);
+  merge_relays(base, edited, config, conflicts);
+  if (reported_conflicts != nullptr) {
+    *reported_conflicts = conflicts;
+  } else if (!conflicts.empty()) {
+    throw ConfigError(fmt::format(
+        "{} has changed both in this file and in the cluster; undo that edit, run `listcast "
+        "cluster fetch`, and edit again",
+        conflicts.front()));
+  }
   if (config != current)
     config.revision = std::max({config.revision, current.revision + 1, edited.revision});
   validate_cluster_config(config);
   return config;
+}
+
+void copy_directory(const ClusterConfig& source, ClusterConfig& config) {
+  config.directories = source.directories;
+  config.directory = source.directory;
+  config.directory_keys = source.directory_keys;
+  for (const DirectoryNode& node : source.directories) {
+    if (find_node(config.sites, node.site) != nullptr) continue;
+    config.sites.push_back(*find_node(source.sites, node.site));
+    for (RelayNode relay : source.relays) {
+      if (relay.site != node.site) continue;
+      if (std::ranges::count(config.relays, relay.id, &RelayNode::id) > 0)
+        relay.id = allocate_relay_id(config);
+      config.relays.push_back(std::move(relay));
+    }
+  }
 }
 
 }  // namespace listcast::cluster

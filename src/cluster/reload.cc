@@ -17,25 +17,6 @@
 namespace listcast::cluster {
 namespace {
 
-void check_other_keys(const ClusterConfig& previous, const ClusterConfig& next) {
-  check_unchanged("name", previous.name, next.name);
-  if (next.revision < previous.revision) {
-    throw KeyError("revision",
-                   fmt::format("{} is older than the running {}; to return to this "
-                               "file's content, set `revision = {}` in it",
-                               next.revision, previous.revision, previous.revision + 1));
-  }
-  // In two revisions, a relay can leave and register again.
-  if (next.revision - previous.revision >= 2) return;
-  for (size_t index = 0; index < next.relays.size(); ++index) {
-    const RelayNode& relay = next.relays[index];
-    if (const RelayNode* previous_relay = find_node(previous.relays, relay.name)) {
-      check_unchanged(fmt::format("relays[{}].id", index), to_integer(previous_relay->id),
-                      to_integer(relay.id));
-    }
-  }
-}
-
 // A running cluster whose file already has one of these defects can still change it.
 void check_new_defects(const ClusterConfig& previous, const ClusterConfig& next) {
   for (const auto check_config : {check_unicast_addresses, check_region_spelling}) {
@@ -62,21 +43,47 @@ std::string hash_text(std::string_view text) {
 
 }  // namespace
 
+void check_edit(const ClusterConfig& previous, const ClusterConfig& next) {
+  check_unchanged("name", previous.name, next.name);
+  if (next.revision < previous.revision) {
+    throw KeyError("revision",
+                   fmt::format("{} is older than the running {}; to return to this "
+                               "file's content, set `revision = {}` in it",
+                               next.revision, previous.revision, previous.revision + 1));
+  }
+  // In two revisions, a relay can leave and register again.
+  if (next.revision - previous.revision >= 2) return;
+  for (size_t index = 0; index < next.relays.size(); ++index) {
+    const RelayNode& relay = next.relays[index];
+    if (const RelayNode* previous_relay = find_node(previous.relays, relay.name)) {
+      check_unchanged(fmt::format("relays[{}].id", index), to_integer(previous_relay->id),
+                      to_integer(relay.id));
+    }
+  }
+}
+
 void check_directory_reload(const ClusterConfig& previous, const ClusterConfig& next) {
-  check_other_keys(previous, next);
+  check_edit(previous, next);
   check_new_defects(previous, next);
   check_directory_step(previous, next);
 }
 
 void check_reload(const ClusterConfig& previous, const ClusterConfig& next) {
-  check_other_keys(previous, next);
+  check_edit(previous, next);
   check_new_defects(previous, next);
   const bool is_reversed = is_reversal(previous, next);
   check_directory_step(is_reversed ? next : previous, is_reversed ? previous : next);
 }
 
+void check_node_reload(const ClusterConfig& previous, const ClusterConfig& next) {
+  check_unchanged("name", previous.name, next.name);
+  check_new_defects(previous, next);
+  const bool is_reversed = get_placement_number(next) < get_placement_number(previous);
+  check_directory_step(is_reversed ? next : previous, is_reversed ? previous : next);
+}
+
 void check_client_reload(const ClusterConfig& previous, const ClusterConfig& next) {
-  check_other_keys(previous, next);
+  check_edit(previous, next);
   const bool is_reversed = is_reversal(previous, next);
   check_directory_steps(is_reversed ? next : previous, is_reversed ? previous : next);
 }

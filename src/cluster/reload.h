@@ -9,11 +9,17 @@
 
 namespace listcast::cluster {
 
+// Throws KeyError if `next` has another name, a lower revision, or another id for a relay.
+void check_edit(const ClusterConfig& previous, const ClusterConfig& next);
+
 // Each throws KeyError if its reader cannot change from `previous` to `next` while it runs.
 // A directory node takes at most one step of cluster/directory_step.h.
 void check_directory_reload(const ClusterConfig& previous, const ClusterConfig& next);
-// Any other node can also take one step back, with a higher revision.
+// The stored file can also take one step back, with a higher revision.
 void check_reload(const ClusterConfig& previous, const ClusterConfig& next);
+// For what a ConfigSource has selected. That orders the revisions itself, and renumbers a relay
+// that was copied to the node once the directory has stored it.
+void check_node_reload(const ClusterConfig& previous, const ClusterConfig& next);
 // A client can also skip steps.
 void check_client_reload(const ClusterConfig& previous, const ClusterConfig& next);
 

@@ -131,6 +131,11 @@ struct RecordDatabase::WriteStatements {
   SQLite::Statement commit{database, "COMMIT"};
 };
 
+bool RecordDatabase::exists(const std::filesystem::path& data_directory) {
+  std::error_code error;
+  return std::filesystem::exists(data_directory / kFileName, error);
+}
+
 RecordDatabase::RecordDatabase(const std::filesystem::path& data_directory,
                                const std::string& marker_name, StoredState& state)
     : path_(data_directory / kFileName), marker_(marker_name, data_directory) {

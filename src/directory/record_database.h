@@ -36,6 +36,8 @@ class RecordDatabase {
                  StoredState& state);
   ~RecordDatabase();
 
+  static bool exists(const std::filesystem::path& data_directory);
+
   // Returns once `writes` is durable. After an exception the object must be destroyed, and the
   // next one finds the database not current. Files that were deleted meanwhile are written again.
   void write_transaction(const std::vector<StorageWrite>& writes);

@@ -538,6 +538,11 @@ void Replica::replace_blob(TimePoint now, const std::string& name, std::string e
       [callback = std::move(handle_result)](const auto& result) { callback(result.commit); });
 }
 
+bool Replica::is_register_available(const std::string& name) const {
+  const Shard* shard = implementation_->context_.find_call_shard(name);
+  return shard != nullptr && shard->is_recovered && implementation_->network_.is_available(*shard);
+}
+
 std::string Replica::peek_blob(const std::string& name) const {
   Shard* shard = implementation_->context_.find_call_shard(name);
   const Register* entry = shard != nullptr ? shard->find_register(name) : nullptr;

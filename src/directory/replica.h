@@ -327,6 +327,8 @@ class Replica {
   // commit leaves the outcome unknown.
   void replace_blob(TimePoint now, const std::string& name, std::string expected, std::string blob,
                     std::function<void(CommitPointer)> handle_result);
+  // Whether this node votes in the register's shard, and reaches a majority of it.
+  bool is_register_available(const std::string& name) const;
   // Returns the blob that this node has accepted, which may be old or never committed.
   std::string peek_blob(const std::string& name) const;
   // Replaces this disk's copy, and reports kInstalled when that is durable. The shard starts once

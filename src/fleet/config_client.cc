@@ -8,8 +8,7 @@
 #include "admin/visit_concurrently.h"
 #include "cluster/config_error.h"
 #include "cluster/key_roles.h"
-#include "fleet/config_codec.h"
-#include "fleet/config_service.h"
+#include "fleet/config_store.h"
 #include "io/clock.h"
 #include "membership/placement.h"
 
@@ -20,20 +19,20 @@ using admin::HttpError;
 using admin::Method;
 using cluster::ClusterConfig;
 using cluster::ClusterKeys;
+using cluster::VersionedConfig;
 
 // Above the longest round trip between sites. A stopping node waits for its last poll.
 constexpr std::chrono::milliseconds kPollTimeout = 700ms;
 constexpr Duration kRepeatInterval = 200ms;
 // Two batches that each wait for a missing majority.
 constexpr Duration kDecisionTimeout = 12s;
-// The limit of an HTTP request's body.
-constexpr size_t kMaxCompressedSize = size_t{64} * 1024;
 
 struct Request {
   Method method{};
   std::string path;
   admin::QueryParameters query;
   std::string body;
+  DeadlineSource get_deadline;
 };
 
 // Holders of keys may be one rotation stage apart, so each token is tried.
@@ -41,8 +40,13 @@ admin::HttpResponse send_request(const SocketAddress& node, const std::vector<st
                                  const Request& request) {
   admin::HttpResponse response{.status = 401};
   for (size_t index = 0; index < tokens.size() && response.status == 401; ++index) {
-    response = admin::AdminClient{node.get_host(), node.port, tokens[index]}.send_request(
-        request.method, request.path, request.query, request.body);
+    admin::AdminClient client{node.get_host(), node.port, tokens[index]};
+    if (const TimePoint deadline = request.get_deadline ? request.get_deadline() : kNever;
+        deadline < io::read_clock() + client.timeout) {
+      client.timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - io::read_clock());
+      if (client.timeout <= 0s) throw HttpError(504, "the directory has not answered in time");
+    }
+    response = client.send_request(request.method, request.path, request.query, request.body);
   }
   if (response.status == 404) {
     throw HttpError(
@@ -56,20 +60,28 @@ void wait_for_decision(const SocketAddress& node, const std::vector<std::string>
                        Request request) {
   request.query["request_id"] = fmt::format("{:x}", SystemRandom()());
   const TimePoint deadline = io::read_clock() + kDecisionTimeout;
-  while (send_request(node, tokens, request).status == 202) {
+  // The node waits for the first repetition.
+  for (int count = 0; send_request(node, tokens, request).status == 202; ++count) {
     if (io::read_clock() >= deadline)
       throw HttpError(504, fmt::format("{} has not decided the change", node.to_string()));
-    std::this_thread::sleep_for(kRepeatInterval);
+    if (count > 0) std::this_thread::sleep_for(kRepeatInterval);
   }
 }
 
-ClusterConfig submit_request(const ClusterConfig& current, const ClusterKeys& keys,
-                             const std::vector<std::string>& tokens, const Request& request) {
+ServedConfig request_config(const SocketAddress& node, const ClusterConfig* current,
+                            const ClusterKeys& keys, const DeadlineSource& get_deadline) {
+  const Request request{.method = Method::kGet, .path = kConfigPath, .get_deadline = get_deadline};
+  return open_signed_config(send_request(node, cluster::list_gateway_keys(keys), request).body,
+                            current, keys);
+}
+
+VersionedConfig submit_request(const ClusterConfig& current, const ClusterKeys& keys,
+                               const std::vector<std::string>& tokens, const Request& request) {
   HttpError last_error(503, "no directory node stores the cluster file");
   for (const SocketAddress& node : list_config_nodes(current)) {
     try {
       wait_for_decision(node, tokens, request);
-      return fetch_config(node, &current, keys);
+      return request_config(node, &current, keys, request.get_deadline).file;
     } catch (const HttpError& error) {
       if (error.get_status() == 400) throw cluster::ConfigError(error.what());
       if (error.get_code() == kConflictCode) throw;
@@ -79,11 +91,12 @@ ClusterConfig submit_request(const ClusterConfig& current, const ClusterKeys& ke
   throw HttpError(last_error);
 }
 
-ClusterConfig submit_node_request(Method method, const ClusterConfig& current,
-                                  const ClusterKeys& keys, const Registration& registration) {
-  return submit_request(current, keys,
-                        registration.is_gateway ? cluster::list_gateway_keys(keys) : keys.admin,
-                        {method, registration.format_path(), registration.format_query()});
+VersionedConfig submit_node_request(Method method, const ClusterConfig& current,
+                                    const ClusterKeys& keys, const Registration& registration,
+                                    const DeadlineSource& get_deadline) {
+  return submit_request(
+      current, keys, registration.is_gateway ? cluster::list_gateway_keys(keys) : keys.admin,
+      {method, registration.format_path(), registration.format_query(method), "", get_deadline});
 }
 
 }  // namespace
@@ -100,75 +113,83 @@ std::vector<SocketAddress> list_config_nodes(const ClusterConfig& config) {
   return addresses;
 }
 
-uint32_t fetch_stored_revision(const SocketAddress& node) {
+RevisionReport fetch_revision(const SocketAddress& node) {
   const nlohmann::json response =
       admin::AdminClient{node.get_host(), node.port, "", kPollTimeout}.get_json(kRevisionPath);
-  if (response.contains("revision") && response["revision"].is_number_unsigned())
-    return response["revision"];
-  throw HttpError(502, fmt::format("{} has answered without a revision", node.to_string()));
-}
-
-ClusterConfig fetch_config(const SocketAddress& node, const ClusterConfig* current,
-                           const ClusterKeys& keys) {
-  return open_signed_config(
-      send_request(node, cluster::list_gateway_keys(keys), {Method::kGet, kConfigPath}).body,
-      current, keys);
-}
-
-ClusterConfig fetch_first_config(const std::vector<SocketAddress>& nodes,
-                                 const ClusterConfig* current, const ClusterKeys& keys) {
-  for (size_t index = 0;; ++index) {
-    try {
-      return fetch_config(nodes.at(index), current, keys);
-    } catch (const HttpError&) {
-      if (index + 1 == nodes.size()) throw;
-    }
+  try {
+    const uint32_t revision = response.at("revision");
+    // Release 0.6.0 reports only the revision, and 0 until it has had a majority.
+    return {{revision, response.value("digest", "")},
+            response.value("confirmed", revision > 0),
+            response.value("refuses_step", false)};
+  } catch (const nlohmann::json::exception&) {
+    throw HttpError(502, fmt::format("{} has answered without a revision", node.to_string()));
   }
 }
 
-std::optional<ClusterConfig> fetch_stored_config(const ClusterConfig& current,
-                                                 const ClusterKeys& keys) {
-  const std::vector<SocketAddress> nodes = list_config_nodes(current);
-  std::vector<std::optional<uint32_t>> revisions(nodes.size());
-  std::vector<std::string> errors(nodes.size());
+std::vector<NodeRevision> fetch_revisions(const std::vector<SocketAddress>& nodes) {
+  std::vector<std::optional<RevisionReport>> reports(nodes.size());
+  std::string first_error;
   admin::visit_concurrently(nodes.size(), [&](size_t index) {
     try {
-      revisions[index] = fetch_stored_revision(nodes[index]);
+      reports[index] = fetch_revision(nodes[index]);
     } catch (const HttpError& error) {
-      errors[index] = error.what();
+      if (index == 0) first_error = error.what();
     }
   });
-  const auto newest = std::ranges::max_element(revisions);
-  if (!*newest)
-    throw HttpError(503, "no directory node that stores the cluster file answers: " + errors[0]);
-  if (*newest == 0U) return std::nullopt;
-  return fetch_config(nodes[newest - revisions.begin()], &current, keys);
+  std::vector<NodeRevision> answers;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    if (reports[index]) answers.push_back({nodes[index], *reports[index]});
+  }
+  if (answers.empty())
+    throw HttpError(503, "no directory node that stores the cluster file answers: " + first_error);
+  std::ranges::stable_sort(answers, std::greater(), [](const NodeRevision& answer) {
+    return std::pair(answer.report.version.revision, answer.report.is_confirmed);
+  });
+  return answers;
 }
 
-ClusterConfig submit_registration(const ClusterConfig& current, const ClusterKeys& keys,
-                                  const Registration& registration) {
-  return submit_node_request(Method::kPost, current, keys, registration);
+ServedConfig fetch_config(const SocketAddress& node, const ClusterConfig* current,
+                          const ClusterKeys& keys) {
+  return request_config(node, current, keys, {});
 }
 
-ClusterConfig submit_deregistration(const ClusterConfig& current, const ClusterKeys& keys,
-                                    const Registration& registration) {
-  return submit_node_request(Method::kDelete, current, keys, registration);
+std::optional<VersionedConfig> fetch_stored_config(const ClusterConfig& current,
+                                                   const ClusterKeys& keys) {
+  const NodeRevision latest = fetch_revisions(list_config_nodes(current)).front();
+  if (latest.report.version.revision == 0) return std::nullopt;
+  return fetch_config(latest.node, &current, keys).file;
 }
 
-ClusterConfig submit_file(const ClusterConfig& current, const ClusterKeys& keys,
-                          const ClusterConfig& next) {
-  const std::string body = compress_config(next);
+VersionedConfig submit_registration(const ClusterConfig& current, const ClusterKeys& keys,
+                                    const Registration& registration,
+                                    const DeadlineSource& get_deadline) {
+  return submit_node_request(Method::kPost, current, keys, registration, get_deadline);
+}
+
+VersionedConfig submit_deregistration(const ClusterConfig& current, const ClusterKeys& keys,
+                                      const Registration& registration,
+                                      const DeadlineSource& get_deadline) {
+  return submit_node_request(Method::kDelete, current, keys, registration, get_deadline);
+}
+
+VersionedConfig submit_file(const ClusterConfig& current, const ClusterKeys& keys,
+                            const FileChange& change, const DeadlineSource& get_deadline) {
+  const std::string body = compress_config({change.config, {}, change.merged_files});
   if (body.size() > kMaxCompressedSize) {
     throw cluster::ConfigError(
         fmt::format("the compressed cluster file has {} bytes; the limit is {}", body.size(),
                     kMaxCompressedSize));
   }
-  return submit_request(
-      current, keys, cluster::list_peer_tokens(keys),
-      {Method::kPost,
-       kConfigPath,
-       {{"digest", hash_bytes(body)}, {"base_revision", std::to_string(current.revision)}},
-       body});
+  const cluster::ConfigVersion base = cluster::compute_version(change.base.file.config);
+  return submit_request(current, keys, cluster::list_peer_tokens(keys),
+                        {Method::kPost,
+                         kConfigPath,
+                         {{"digest", hash_bytes(body)},
+                          {"base_revision", std::to_string(base.revision)},
+                          {"base_digest", change.base.is_stored ? base.digest : kNoFileDigest}},
+                         body,
+                         get_deadline});
 }
 
 }  // namespace listcast::fleet

@@ -3,6 +3,8 @@
 
 #include "admin/admin_client.h"
 #include "cluster/cluster_keys.h"
+#include "fleet/config_codec.h"
+#include "fleet/config_protocol.h"
 #include "fleet/registration.h"
 
 namespace listcast::fleet {
@@ -11,36 +13,51 @@ namespace listcast::fleet {
 // changes try them, and then those of the others, which may store it if `config` is old.
 std::vector<SocketAddress> list_config_nodes(const cluster::ClusterConfig& config);
 
-// Returns the revision of the stored file, or 0 without one. Throws admin::HttpError.
-uint32_t fetch_stored_revision(const SocketAddress& node);
+// Throws admin::HttpError.
+RevisionReport fetch_revision(const SocketAddress& node);
 
-// Returns the node's newest file, stored or not. See open_signed_config for `current` and `keys`.
-// Throws admin::HttpError or cluster::ConfigError.
-cluster::ClusterConfig fetch_config(const SocketAddress& node,
-                                    const cluster::ClusterConfig* current,
-                                    const cluster::ClusterKeys& keys);
+struct NodeRevision {
+  SocketAddress node;
+  RevisionReport report;
+};
 
-// The same from the first of `nodes` that answers. There is at least one.
-cluster::ClusterConfig fetch_first_config(const std::vector<SocketAddress>& nodes,
-                                          const cluster::ClusterConfig* current,
-                                          const cluster::ClusterKeys& keys);
+// Asks `nodes` concurrently. Returns the answers with the latest revision first, and of those the
+// confirmed ones first. Throws admin::HttpError if there is none.
+std::vector<NodeRevision> fetch_revisions(const std::vector<SocketAddress>& nodes);
 
-// Asks the nodes that store the file, and returns the newest, or nothing if none stores any. Throws
-// admin::HttpError if none answers, or cluster::ConfigError.
-std::optional<cluster::ClusterConfig> fetch_stored_config(const cluster::ClusterConfig& current,
-                                                          const cluster::ClusterKeys& keys);
+// See open_signed_config for `current` and `keys`. Throws admin::HttpError or cluster::ConfigError.
+ServedConfig fetch_config(const SocketAddress& node, const cluster::ClusterConfig* current,
+                          const cluster::ClusterKeys& keys);
+
+// Returns the latest stored file that a directory node of `current` has, or nothing if none knows
+// of any. Throws admin::HttpError if none answers, or cluster::ConfigError.
+std::optional<cluster::VersionedConfig> fetch_stored_config(const cluster::ClusterConfig& current,
+                                                            const cluster::ClusterKeys& keys);
+
+// Is asked before each request, and returns the time at which the sender gives up.
+using DeadlineSource = std::function<TimePoint()>;
 
 // These return the cluster's file once a majority has saved the change. They try each directory
 // node once. They throw cluster::ConfigError for a refusal, and admin::HttpError otherwise.
-cluster::ClusterConfig submit_registration(const cluster::ClusterConfig& current,
-                                           const cluster::ClusterKeys& keys,
-                                           const Registration& registration);
-cluster::ClusterConfig submit_deregistration(const cluster::ClusterConfig& current,
+cluster::VersionedConfig submit_registration(const cluster::ClusterConfig& current,
                                              const cluster::ClusterKeys& keys,
-                                             const Registration& registration);
-// The error has kConflictCode unless `current` has the cluster's revision.
-cluster::ClusterConfig submit_file(const cluster::ClusterConfig& current,
-                                   const cluster::ClusterKeys& keys,
-                                   const cluster::ClusterConfig& next);
+                                             const Registration& registration,
+                                             const DeadlineSource& get_deadline = {});
+cluster::VersionedConfig submit_deregistration(const cluster::ClusterConfig& current,
+                                               const cluster::ClusterKeys& keys,
+                                               const Registration& registration,
+                                               const DeadlineSource& get_deadline = {});
+
+struct FileChange {
+  ServedConfig base;
+  cluster::ClusterConfig config;
+  // The edited file that `config` includes.
+  std::vector<cluster::ConfigVersion> merged_files;
+};
+
+// Goes to the directory nodes of `current`. The error has kConflictCode unless the base is stored.
+cluster::VersionedConfig submit_file(const cluster::ClusterConfig& current,
+                                     const cluster::ClusterKeys& keys, const FileChange& change,
+                                     const DeadlineSource& get_deadline = {});
 
 }  // namespace listcast::fleet

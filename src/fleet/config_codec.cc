@@ -6,7 +6,6 @@
 #include <algorithm>
 
 #include "admin/admin_server.h"
-#include "cluster/cluster_file.h"
 #include "cluster/config_error.h"
 #include "cluster/key_roles.h"
 #include "cluster/text_file.h"
@@ -41,8 +40,8 @@ bool has_token_signature(const proto::SignedConfig& message, std::string_view su
 
 }  // namespace
 
-std::string compress_config(const cluster::ClusterConfig& config) {
-  const std::string text = cluster::format_cluster_config(config);
+std::string compress_config(const cluster::VersionedConfig& file) {
+  const std::string text = cluster::format_versioned_config(file);
   uLongf size = compressBound(text.size());
   std::string bytes(size, 0);
   if (compress2(reinterpret_cast<Bytef*>(bytes.data()), &size, as_bytes(text).data(), text.size(),
@@ -52,23 +51,26 @@ std::string compress_config(const cluster::ClusterConfig& config) {
   return bytes;
 }
 
-cluster::ClusterConfig decompress_config(std::string_view bytes) {
+cluster::VersionedConfig decompress_config(std::string_view bytes) {
   uLongf size = cluster::kMaxFileSize;
   const auto text = std::make_unique_for_overwrite<Bytef[]>(size);
   if (uncompress(text.get(), &size, as_bytes(bytes).data(), bytes.size()) != Z_OK) {
     throw cluster::ConfigError(
         fmt::format("the {} bytes are not a compressed cluster file", bytes.size()));
   }
-  return cluster::parse_cluster_config(as_text({text.get(), size}), "the received cluster file");
+  cluster::VersionedConfig file =
+      cluster::parse_versioned_config(as_text({text.get(), size}), "the received cluster file");
+  return cluster::make_base_config(std::move(file.config), std::move(file.merged_files));
 }
 
 std::string hash_bytes(std::string_view bytes) {
   return fmt::format("{:02x}", fmt::join(crypto::compute_hmac({}, as_bytes(bytes)), ""));
 }
 
-std::string sign_config(const cluster::ClusterConfig& config, const cluster::ClusterKeys& keys) {
+std::string sign_config(const ServedConfig& served, const cluster::ClusterKeys& keys) {
   proto::SignedConfig message;
-  message.set_compressed_file(compress_config(config));
+  message.set_compressed_file(compress_config(served.file));
+  message.set_is_unstored(!served.is_stored);
   const std::string summary = summarize_file(message.compressed_file());
   discovery::add_signatures(summary, keys.directory, *message.mutable_signatures());
   for (const std::vector<std::string>& tokens : {keys.admin, cluster::list_gateway_keys(keys)}) {
@@ -78,9 +80,8 @@ std::string sign_config(const cluster::ClusterConfig& config, const cluster::Clu
   return message.SerializeAsString();
 }
 
-cluster::ClusterConfig open_signed_config(std::string_view bytes,
-                                          const cluster::ClusterConfig* current,
-                                          const cluster::ClusterKeys& keys) {
+ServedConfig open_signed_config(std::string_view bytes, const cluster::ClusterConfig* current,
+                                const cluster::ClusterKeys& keys) {
   proto::SignedConfig message;
   if (!message.ParseFromArray(bytes.data(), bytes.size())) {
     throw cluster::ConfigError(
@@ -95,10 +96,11 @@ cluster::ClusterConfig open_signed_config(std::string_view bytes,
         "the directory's cluster file is signed by none of the [[directory_keys]] of this one: "
         "they belong to different clusters, or this one has missed a key rotation");
   }
-  cluster::ClusterConfig config = decompress_config(message.compressed_file());
-  if (current == nullptr || config.name == current->name) return config;
+  ServedConfig served{decompress_config(message.compressed_file()), !message.is_unstored()};
+  const std::string& name = served.file.config.name;
+  if (current == nullptr || name == current->name) return served;
   throw cluster::ConfigError(
-      fmt::format("the directory belongs to cluster {:?}, not {:?}", config.name, current->name));
+      fmt::format("the directory belongs to cluster {:?}, not {:?}", name, current->name));
 }
 
 }  // namespace listcast::fleet

@@ -1,29 +1,29 @@
 // A directory node's side of fleet changes: it stores the cluster file, and serves it to the nodes.
 #pragma once
 
-#include <atomic>
-#include <deque>
 #include <map>
 #include <memory>
 #include <mutex>
 
 #include "admin/admin_server.h"
 #include "cluster/cluster_keys.h"
+#include "cluster/config_source.h"
+#include "fleet/config_change.h"
+#include "fleet/config_protocol.h"
 #include "fleet/config_store.h"
 
 namespace listcast::fleet {
-
-inline constexpr const char* kRevisionPath = "/v1/cluster-revision";
-inline constexpr const char* kConfigPath = "/v1/cluster";
-// The code of the error for a file that was derived from another revision than the current one.
-inline constexpr const char* kConflictCode = "revision_conflict";
 
 // A request for a change is answered with 202 until run_batch has decided it, so its sender repeats
 // it. A batch is one revision, and no HTTP thread waits for it. Thread-safe.
 class ConfigService {
  public:
-  // `registers` outlives the service.
-  explicit ConfigService(BlobRegisters& registers) : store_(registers, random_) {}
+  // A request is void once its sender has not been heard for this long, by this node's clock.
+  static constexpr Duration kRequestLifetime = 3s;
+
+  // Both outlive the service.
+  ConfigService(BlobRegisters& registers, const cluster::ConfigSource& source)
+      : registers_(registers), source_(source), store_(registers, random_) {}
 
   // Call it before add_routes, and after each reload.
   void set_running_config(const std::string& node_name,
@@ -35,44 +35,56 @@ class ConfigService {
   void run_batch(TimePoint now);
 
  private:
-  using Config = std::shared_ptr<const cluster::ClusterConfig>;
-  // Throws to refuse the change.
-  using Edit = std::function<void(cluster::ClusterConfig&)>;
-
   struct Request {
-    Edit edit;
-    // A whole file goes first, while its base is still the current revision.
-    bool is_whole_file = false;
+    void decide(ChangeOutcome new_outcome, uint32_t new_revision) {
+      change.reset();
+      outcome = std::move(new_outcome);
+      revision = new_revision;
+    }
+
+    // Nothing once it is decided.
+    std::optional<ConfigChange> change;
+    TimePoint arrival_time;
+    // A request may have waited in a socket, so only its repetition shows that the sender was still
+    // there at `arrival_time`. It has no effect before that, nor after this time.
+    TimePoint deadline;
+    ChangeOutcome outcome;
     // The revision that has the change.
-    std::optional<uint32_t> revision;
-    std::optional<admin::HttpError> error;
-    // kNever while it is undecided.
-    TimePoint decision_time = kNever;
+    uint32_t revision = 0;
   };
 
-  // These require `mutex_`. A file that was installed by hand can be newer than the stored one.
-  Config get_current_config() const;
+  // These require `mutex_`. The first returns null if this node knows of no stored file.
+  cluster::FilePointer get_stored_file() const;
   void check_replica() const;
 
+  admin::HttpResponse serve_revision();
   admin::HttpResponse serve_config();
-  admin::HttpResponse submit_request(const admin::HttpRequest& http_request, Request&& request);
-  admin::HttpResponse submit_file(const admin::HttpRequest& http_request);
-  void read_stored_config();
+  admin::HttpResponse submit_request(const admin::HttpRequest& http_request, ConfigChange change);
+  std::vector<std::string> list_waiting_requests();
+  const StoredState* read_stored_state();
+  void set_stored_file(const cluster::VersionedConfig* file);
+  // Returns whether the registers lack a revision that this node has followed.
+  bool update_confirmation();
   // Returns false if another node has changed the file meanwhile.
-  bool try_commit_requests(std::map<std::string, Request>& requests);
+  bool try_commit_requests();
 
+  BlobRegisters& registers_;
+  const cluster::ConfigSource& source_;
   // Only run_batch uses these three.
   SystemRandom random_;
   ConfigStore store_;
   TimePoint commit_time_;
 
   std::mutex mutex_;
-  Config running_config_;
-  Config stored_config_;
-  cluster::ClusterKeys keys_;
+  ChangeContext context_;
   bool is_replica_ = false;
-  // Of get_current_config. Empty until it is requested.
+  // Of the latest read or write.
+  cluster::FilePointer stored_file_;
+  // The latest time at which that was current, as far as this node could tell.
+  TimePoint confirmation_time_;
+  // Of `signed_file_`, which is null for the running file. Empty until it is requested.
   std::string signed_config_;
+  cluster::FilePointer signed_file_;
   std::map<std::string, Request> requests_;  // By request_id
 };
 

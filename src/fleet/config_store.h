@@ -5,7 +5,7 @@
 #include <string>
 
 #include "base/random.h"
-#include "cluster/cluster_config.h"
+#include "fleet/node_records.h"
 
 namespace listcast::fleet {
 
@@ -17,6 +17,8 @@ inline constexpr std::string_view kConfigCallName;
 class BlobRegisters {
  public:
   virtual ~BlobRegisters() = default;
+  // Whether this node votes, and has lately heard from a majority.
+  virtual bool has_majority() = 0;
   // Returns what this node has accepted, which may be old or never committed. Needs no majority.
   virtual std::string peek_blob(const std::string& key) = 0;
   virtual std::string read_blob(const std::string& key) = 0;
@@ -36,22 +38,26 @@ class ConfigStore {
 
   // Whether this node has accepted another file than that of the latest read or write.
   bool may_have_changed();
-  // A linearizable read. Returns null if no file is stored, or if a restore has lost a part of it.
-  const cluster::ClusterConfig* read_config();
+  // A linearizable read. Returns null if no file is stored, if a restore has lost a part of it, or
+  // if this release cannot parse it.
+  const StoredState* read_state();
+  // Why the latest read could not parse the file. Empty if it could.
+  const std::string& get_parse_error() const { return parse_error_; }
   // That of the latest read or write, or 0.
   uint32_t get_revision() const;
   // Returns false if the stored file has changed since the latest read or write.
-  bool write_config(const cluster::ClusterConfig& config);
+  bool write_state(const StoredState& state);
 
  private:
   // Returns nothing if a part is missing.
-  std::optional<cluster::ClusterConfig> read_parts(const std::string& head);
+  std::optional<StoredState> read_parts(const std::string& head);
   void erase_parts(const std::string& head);
 
   BlobRegisters& registers_;
   Random& random_;
   std::string head_;
-  std::optional<cluster::ClusterConfig> config_;
+  std::optional<StoredState> state_;
+  std::string parse_error_;
 };
 
 }  // namespace listcast::fleet

@@ -2,6 +2,7 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/host_name.hpp>
+#include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ip/udp.hpp>
 
 #include "admin/http.h"
@@ -9,6 +10,8 @@
 namespace listcast::fleet {
 
 namespace ip = boost::asio::ip;
+
+constexpr std::chrono::milliseconds kConnectionTimeout(700);
 
 std::string get_host_name() {
   const std::string name = ip::host_name();
@@ -26,6 +29,26 @@ SocketAddress find_source_address(std::span<const SocketAddress> destinations) {
     if (const auto address = SocketAddress::parse_host(host, 0)) return *address;
   }
   throw admin::HttpError(503, "no route leads to a directory node: " + error.message());
+}
+
+bool is_local_address(const SocketAddress& address) {
+  boost::asio::io_context context;
+  boost::system::error_code error;
+  const ip::udp::endpoint endpoint(ip::make_address(address.get_host()), 0);
+  ip::udp::socket socket(context);
+  socket.open(endpoint.protocol(), error);
+  if (!error) socket.bind(endpoint, error);
+  return !error;
+}
+
+bool accepts_connections(const SocketAddress& address) {
+  boost::asio::io_context context;
+  ip::tcp::socket socket(context);
+  bool is_connected = false;
+  socket.async_connect({ip::make_address(address.get_host()), address.port},
+                       [&](const boost::system::error_code& error) { is_connected = !error; });
+  context.run_for(kConnectionTimeout);
+  return is_connected;
 }
 
 }  // namespace listcast::fleet

@@ -15,4 +15,10 @@ std::string get_host_name();
 // `destinations` that has a route. It sends nothing. Throws admin::HttpError without any.
 SocketAddress find_source_address(std::span<const SocketAddress> destinations);
 
+// Whether this machine can bind the IP address of `address`.
+bool is_local_address(const SocketAddress& address);
+
+// Whether something accepts a TCP connection at `address` within the longest round trip.
+bool accepts_connections(const SocketAddress& address);
+
 }  // namespace listcast::fleet

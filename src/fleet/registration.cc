@@ -7,6 +7,7 @@
 #include "cluster/config_error.h"
 #include "cluster/edit.h"
 #include "cluster/find_node.h"
+#include "crypto/keys.h"
 
 namespace listcast::fleet {
 namespace {
@@ -75,7 +76,7 @@ std::string Registration::format_path() const {
                      admin::encode_url_component(name));
 }
 
-admin::QueryParameters Registration::format_query() const {
+admin::QueryParameters Registration::format_query(admin::Method method) const {
   admin::QueryParameters query{{"site", site},
                                {"host", host.advertised.to_string()},
                                {"first_port", std::to_string(first_port)},
@@ -84,6 +85,12 @@ admin::QueryParameters Registration::format_query() const {
   if (host.listen) query["listen_host"] = host.listen->to_string();
   if (!machine.empty()) query["machine"] = machine;
   if (!url.empty()) query["url"] = url;
+  if (secret.empty()) return query;
+  if (method == admin::Method::kDelete) {
+    query["secret"] = secret;
+  } else {
+    query["owner"] = std::to_string(compute_digest("secret", secret));
+  }
   return query;
 }
 
@@ -104,6 +111,19 @@ Registration Registration::parse_request(bool is_gateway, const admin::HttpReque
   if (request.query.contains("listen_host"))
     registration.host.listen = read_host(request, "listen_host");
   return registration;
+}
+
+uint64_t compute_digest(std::string_view purpose, std::string_view text) {
+  const Key digest = crypto::compute_hmac({}, as_bytes(fmt::format("{} {}", purpose, text)));
+  return ByteReader(digest).read<uint64_t>();
+}
+
+std::optional<uint64_t> parse_owner(admin::Method method, const admin::HttpRequest& request) {
+  if (method == admin::Method::kDelete && request.query.contains("secret"))
+    return compute_digest("secret", request.get_parameter("secret"));
+  if (method == admin::Method::kPost && request.query.contains("owner"))
+    return request.get_integer_parameter("owner", UINT64_MAX);
+  return std::nullopt;
 }
 
 void register_node(ClusterConfig& config, const Registration& registration) {

@@ -19,13 +19,20 @@ struct Registration {
   // Of a gateway. See cluster::add_gateway for `http_port`.
   std::string url;
   uint16_t http_port = 0;
+  // Random, and new at each start. A registration shows its digest, and only the deregistration the
+  // secret itself. Empty if the process has started without a registration.
+  std::string secret;
 
   // A request's signature covers its path and query, and not its body.
   std::string format_path() const;
-  admin::QueryParameters format_query() const;
+  admin::QueryParameters format_query(admin::Method method) const;
   // The path has the parameter `name`. Throws admin::HttpError.
   static Registration parse_request(bool is_gateway, const admin::HttpRequest& request);
 };
+
+uint64_t compute_digest(std::string_view purpose, std::string_view text);
+// Returns the digest of the secret that a request of `method` shows, if any.
+std::optional<uint64_t> parse_owner(admin::Method method, const admin::HttpRequest& request);
 
 // Adds the node, or gives the one of that name this host. A relay keeps its id, and a node that
 // returns to its host keeps its ports. Throws cluster::ConfigError, and the result may be invalid.

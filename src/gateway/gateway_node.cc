@@ -258,6 +258,7 @@ class GatewayNode {
       case SIGTERM:
         return request_drain();
       case SIGINT:
+        options_.node.report_interrupt();
         stop_time_ = {};
         return;
       default:
@@ -266,9 +267,9 @@ class GatewayNode {
   }
 
   void reload_config() {
-    admin_server_.run_reload([this] {
+    admin_server_.run_reload(options_.node.wrap_reload([this] {
       auto config = load_gateway_config(options_);
-      cluster::check_reload(config_->topology->get_config(), config->topology->get_config());
+      cluster::check_node_reload(config_->topology->get_config(), config->topology->get_config());
       cluster::check_start_settings(config_->topology->get_config(), config->topology->get_config(),
                                     get_node().name);
       check_url(config->node);
@@ -281,7 +282,7 @@ class GatewayNode {
       });
       const std::lock_guard lock(config_mutex_);
       config_ = std::move(config);
-    });
+    }));
   }
 
   const GatewayOptions options_;

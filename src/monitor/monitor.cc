@@ -91,7 +91,7 @@ Monitor::~Monitor() = default;
 
 void Monitor::reload_cluster(cluster::ClusterConfig config, const cluster::ClusterKeys& keys) {
   const std::shared_ptr<Fleet> previous = get_fleet();
-  cluster::check_reload(previous->get_access().config, config);
+  cluster::check_node_reload(previous->get_access().config, config);
   cluster::check_start_settings(previous->get_access().config, config, name_);
   auto nodes = std::make_shared<NodePoller>(config, keys, poll_interval_, get_nodes().get());
   auto fleet = std::make_shared<Fleet>(ClusterAccess{std::move(config), keys.admin.at(0)},

@@ -338,7 +338,7 @@ class DirectoryNode {
   }
 
   void reload_config() {
-    api_->run_reload([this] {
+    api_->run_reload(options_.wrap_reload([this] {
       directory::ReplicaOptions config = load_config(options_);
       check_next_cluster(*config.cluster);
       get_own_node(config);
@@ -365,7 +365,7 @@ class DirectoryNode {
         edit_time_ = std::max<WallTime>(edit_time_ + 1ms, io::read_wall_clock());
       config_ = std::move(config);
       describe_config();
-    });
+    }));
   }
 
   void describe_config() {
@@ -450,7 +450,7 @@ class DirectoryNode {
       [this] { return loop_.call([this] { return get_credentials(); }); },
       [this](admin::AdminServer& server) { config_service_.add_routes(server); }};
   ReplicaBlobs blobs_{access_};
-  fleet::ConfigService config_service_{blobs_};
+  fleet::ConfigService config_service_{blobs_, *options_.config_source};
   std::unique_ptr<admin::AdminServer> api_;
   std::optional<admin::PeriodicTask> config_task_;
   // Each is null unless the backend file has its table.

@@ -18,6 +18,13 @@ struct NodeOptions {
   std::filesystem::path data_directory;
   // Never null. A node loads its configuration from it at its start and at each reload.
   std::shared_ptr<cluster::ConfigSource> config_source;
+  // A relay or gateway calls it at SIGINT.
+  std::function<void()> report_interrupt = [] {};
+
+  // Returns a function for AdminServer::run_reload. See ConfigSource::run_reload.
+  std::function<void()> wrap_reload(std::function<void()> reload) const {
+    return [this, reload = std::move(reload)] { config_source->run_reload(reload); };
+  }
 };
 
 }  // namespace listcast::node

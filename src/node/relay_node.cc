@@ -110,6 +110,7 @@ class RelayNode {
     } else if (signal == SIGTERM) {
       start_drain();
     } else if (signal == SIGINT) {
+      options_.report_interrupt();
       is_running_ = false;
     }
   }
@@ -122,7 +123,7 @@ class RelayNode {
   }
 
   void reload_config() {
-    api_->run_reload([this] {
+    api_->run_reload(options_.wrap_reload([this] {
       relay::RelayConfig config = load_config(options_);
       check_reloadable(config);
       pool_->apply_config(config);
@@ -130,13 +131,13 @@ class RelayNode {
       const std::lock_guard lock(config_mutex_);
       former_relays_.record_reload(io::read_clock(), *config_.topology, *config.topology);
       config_ = std::move(config);
-    });
+    }));
   }
 
   void check_reloadable(const relay::RelayConfig& config) const {
     get_own_node(options_, config);
     const cluster::ClusterConfig& previous = config_.topology->get_config();
-    cluster::check_reload(previous, config.topology->get_config());
+    cluster::check_node_reload(previous, config.topology->get_config());
     cluster::check_start_settings(previous, config.topology->get_config(), options_.name);
   }
 

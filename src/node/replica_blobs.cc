@@ -34,6 +34,14 @@ std::string wait_for_blob(const DirectoryAccess& access, const auto& submit) {
 
 }  // namespace
 
+bool ReplicaBlobs::has_majority() {
+  bool is_available = false;
+  visit_replica(access_, [&](Replica& replica) {
+    is_available = replica.is_register_available(make_register_name(""));
+  });
+  return is_available;
+}
+
 std::string ReplicaBlobs::peek_blob(const std::string& key) {
   std::string blob;
   visit_replica(access_,

@@ -10,6 +10,7 @@ class ReplicaBlobs final : public fleet::BlobRegisters {
  public:
   explicit ReplicaBlobs(DirectoryAccess access) : access_(std::move(access)) {}
 
+  bool has_majority() override;
   std::string peek_blob(const std::string& key) override;
   std::string read_blob(const std::string& key) override;
   bool replace_blob(const std::string& key, const std::string& expected,

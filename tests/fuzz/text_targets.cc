@@ -72,8 +72,9 @@ void open_signed_cluster_file(ByteView input) {
   const cluster::GeneratedCluster& signer = get_signing_cluster();
   // A node that registers has no current file.
   for (const cluster::ClusterConfig* current : {&signer.config, {}}) {
-    const auto config = parse_or_refuse<cluster::ConfigError>(
-        [&] { return fleet::open_signed_config(as_text(input), current, signer.keys); });
+    const auto config = parse_or_refuse<cluster::ConfigError>([&] {
+      return fleet::open_signed_config(as_text(input), current, signer.keys).file.config;
+    });
     check_property(!config || *config == signer.config, "no cluster file is forged");
   }
 }
@@ -137,11 +138,11 @@ bool register_text_target(const std::string& name, void (*run_input)(ByteView),
         [] { return cluster::format_cluster_keys(generate_cluster(kHostsFile).keys); }),
     register_text_target("signed_cluster_file", open_signed_cluster_file,
                          [] {
-                           return fleet::sign_config(get_signing_cluster().config,
+                           return fleet::sign_config({{get_signing_cluster().config}},
                                                      get_signing_cluster().keys);
                          }),
     register_text_target("compressed_cluster_file", decompress_cluster_file,
-                         [] { return fleet::compress_config(get_signing_cluster().config); }),
+                         [] { return fleet::compress_config({get_signing_cluster().config}); }),
     register_text_target(
         "token", parse_token,
         [] {

@@ -1,0 +1,35 @@
+// The operator's cluster file, and its copy of what was last applied or fetched.
+#pragma once
+
+#include <filesystem>
+
+#include "cluster/cluster_keys.h"
+#include "cluster/versioned_config.h"
+
+namespace listcast::cli {
+
+class OperatorFile {
+ public:
+  // Throws cluster::ConfigError.
+  explicit OperatorFile(std::filesystem::path path);
+
+  const cluster::VersionedConfig& get_file() const { return file_; }
+  // Returns the revision that was last applied or fetched, if the copy exists.
+  const std::optional<cluster::ClusterConfig>& get_base() const { return base_; }
+
+  // Returns `stored` with the edits since the last apply or fetch. Requires get_base. Throws
+  // cluster::ConfigError for a conflict.
+  cluster::ClusterConfig merge_edits(const cluster::ClusterConfig& stored) const;
+  // Returns what the nodes run once they have this file's edits, whether applied or copied.
+  cluster::ClusterConfig find_expected_config(const cluster::ClusterKeys& keys) const;
+  // Replaces the file with `config`, which is `stored` or an edit of it.
+  void save_config(const cluster::ClusterConfig& config,
+                   const cluster::ClusterConfig& stored) const;
+
+ private:
+  const std::filesystem::path path_;
+  const cluster::VersionedConfig file_;
+  std::optional<cluster::ClusterConfig> base_;
+};
+
+}  // namespace listcast::cli
