@@ -34,7 +34,7 @@ set(CPACK_DEBIAN_NODES_PACKAGE_NAME listcast)
 set(CPACK_DEBIAN_NODES_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_NODES_DESCRIPTION "Relay, directory, gateway and monitor nodes, and the command-line tool.")
 set(CPACK_DEBIAN_NODES_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_NODES_PACKAGE_DEPENDS "adduser, procps")
+set(CPACK_DEBIAN_NODES_PACKAGE_DEPENDS "adduser, ca-certificates, procps")
 set(CPACK_DEBIAN_NODES_PACKAGE_CONTROL_EXTRA
   ${PROJECT_SOURCE_DIR}/deploy/debian/postinst ${PROJECT_SOURCE_DIR}/deploy/debian/prerm
   ${PROJECT_SOURCE_DIR}/deploy/debian/postrm)

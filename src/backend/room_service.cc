@@ -56,15 +56,19 @@ const char* select_error_code(const HttpError& error) {
   }
 }
 
+SourceMask get_source_mask(const membership::TrackSummary& track) {
+  return to_mask(
+      classify_source(track.is_video ? TrackKind::kVideo : TrackKind::kAudio, track.label));
+}
+
 api::TrackInfo describe_track(const Member& member, const membership::TrackSummary& track) {
-  const TrackSource source =
-      classify_source(track.is_video ? TrackKind::kVideo : TrackKind::kAudio, track.label);
   api::TrackInfo info;
-  info.set_sid(livekit::format_track_sid(to_integer(member.id), track.label));
+  info.set_sid(livekit::format_track_sid(to_integer(member.id), track.label, track.is_video));
   info.set_type(track.is_video ? api::VIDEO : api::AUDIO);
   info.set_name(track.label);
   info.set_source(livekit::get_label_source(track.label));
-  info.set_muted(track.is_muted || (member.get_undelivered_sources() & to_mask(source)) != 0);
+  info.set_muted(track.is_muted ||
+                 (member.get_undelivered_sources() & get_source_mask(track)) != 0);
   return info;
 }
 
@@ -178,10 +182,10 @@ class RoomService {
 
   api::MuteRoomTrackResponse mute_track(const api::MuteRoomTrackRequest& request) const {
     require_admin_grant(request.room());
-    const auto [member_id, track] = find_track(request);
+    const auto [member_id, tracks] = find_tracks(request);
     directory::MemberUpdate update;
-    (request.muted() ? update.muted_sources : update.unmuted_sources) = to_mask(
-        classify_source(track.is_video ? TrackKind::kVideo : TrackKind::kAudio, track.label));
+    for (const membership::TrackSummary& track : tracks)
+      (request.muted() ? update.muted_sources : update.unmuted_sources) |= get_source_mask(track);
     const Roster roster = fetch_roster(
         directory_, {Action::kUpdateMember, request.room(), request.identity(), {update}});
     // The roster may have later changes, such as the member's leave.
@@ -189,7 +193,7 @@ class RoomService {
     const Member* member = roster.find_member(member_id);
     api::MuteRoomTrackResponse response;
     *response.mutable_track() =
-        describe_track(member != nullptr ? *member : updated, {track.label, track.is_video});
+        describe_track(member != nullptr ? *member : updated, tracks.front());
     return response;
   }
 
@@ -255,21 +259,22 @@ class RoomService {
                   fmt::format("roomAdmin for room {:?}", call_name));
   }
 
-  std::pair<MemberId, membership::TrackSummary> find_track(
+  // An SDK's tracks with one label can share a sid.
+  std::pair<MemberId, std::vector<membership::TrackSummary>> find_tracks(
       const api::MuteRoomTrackRequest& request) const {
     const Roster roster = fetch_roster(directory_, {Action::kShow, request.room()});
     const MemberId member_id = get_member(roster, request.identity()).id;
     const std::optional<livekit::TrackKey> key = livekit::parse_track_sid(request.track_sid());
     if (key && MemberId{key->member_id} == member_id) {
-      // This label shows the kind, so a mute needs no answer from the member.
-      if (const api::TrackSource source = livekit::get_label_source(key->label);
-          source != api::UNKNOWN) {
-        return {member_id, {key->label, source == api::CAMERA || source == api::SCREEN_SHARE}};
-      }
-      CallTracks tracks = read_tracks(directory_, roster);
-      for (const membership::TrackSummary& track : tracks[member_id].tracks) {
-        if (track.label == key->label) return {member_id, track};
-      }
+      // A mute needs no answer from the member if the sid shows the kind.
+      std::vector<membership::TrackSummary> tracks;
+      if (!key->is_video || !request.muted())
+        tracks = read_tracks(directory_, roster)[member_id].tracks;
+      std::erase_if(tracks, [&](const membership::TrackSummary& track) {
+        return track.label != key->label || key->is_video == !track.is_video;
+      });
+      if (tracks.empty() && key->is_video) tracks.push_back({key->label, *key->is_video});
+      if (!tracks.empty()) return {member_id, tracks};
     }
     throw HttpError(
         404, fmt::format("member {:?} has no track {:?}", request.identity(), request.track_sid()));

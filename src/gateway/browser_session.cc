@@ -160,7 +160,8 @@ bool BrowserSession::is_backlogged() const {
 }
 
 void BrowserSession::handle_left() {
-  send_event(LeftEvent{});
+  // Also after the close: a leave can outlast it.
+  signaling_->handle_event(now_, LeftEvent{});
   close_session();
 }
 
@@ -376,9 +377,14 @@ void BrowserSession::check_timeouts() {
 void BrowserSession::release_client() {
   if (!client_) return;
   client::ClientCore& core = client_->core;
-  // Without a record, the browser could never use the membership.
   const MembershipState state = core.get_state();
-  if (!has_record_ && (state == MembershipState::kJoining || state == MembershipState::kJoined)) {
+  const bool is_served =
+      (state == MembershipState::kJoining || state == MembershipState::kJoined) &&
+      !core.is_superseded();
+  const SignalingSession::ReleasePolicy policy = signaling_->get_release_policy();
+  if (is_served && has_record_ && now_ < state_time_ + policy.delay) return;
+  // Without a record, the browser could never use the membership.
+  if (is_served && (!has_record_ || policy.is_leave)) {
     resources_.connections.mark_leaving(*this);
     core.leave(now_);
   }

@@ -89,6 +89,11 @@ void BrowserSession::refuse_request(const SignalingError& error, std::string_vie
 
 void BrowserSession::handle_request(const JoinRequest& request) {
   require_state({State::kNew});
+  if (request.check_offer) {
+    JoinRequest checked = request;
+    checked.check_offer = nullptr;
+    return media_.check_offer(request.check_offer, [this, checked] { handle_request(checked); });
+  }
   // The browser may have joined elsewhere since, and this join would replace that member.
   if (now_ - state_time_ > request.timeout) {
     throw SignalingError("timeout", fmt::format("the join has arrived after its timeout_ms of {}",

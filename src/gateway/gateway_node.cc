@@ -74,7 +74,7 @@ class GatewayNode {
                                          return dispatcher_.accept_json_websocket(websocket);
                                        });
     livekit_api_.add_routes(public_server_);
-    add_whip_routes(public_server_, dispatcher_);
+    add_whip_routes(public_server_, dispatcher_, [this] { return get_config(); });
     sdk_service_.add_routes(public_server_);
     add_leave_route(
         public_server_, [this] { return get_config(); },

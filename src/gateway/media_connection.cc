@@ -23,6 +23,15 @@ constexpr uint16_t kTransportSequenceStep = 1 << 14;
 // Firefox accepts slightly more.
 constexpr uint64_t kMaxRecordSequence = uint64_t{1} << 34;
 
+// An exception of `job` is thrown by its result.
+JobQueue::Task run_job(const JobQueue::Job& job) {
+  try {
+    return job();
+  } catch (const std::exception&) {
+    return [error = std::current_exception()](TimePoint) { std::rethrow_exception(error); };
+  }
+}
+
 }  // namespace
 
 MediaConnection::MediaConnection(TimePoint now, CoreResources& resources, Handler& handler,
@@ -45,14 +54,22 @@ MediaConnection::MediaConnection(TimePoint now, CoreResources& resources, Handle
 
 void MediaConnection::handle_offer(const OfferMessage& message) {
   post_negotiation_job([this, message]() -> JobQueue::Task {
-    try {
-      return [this, request = message.parse(), complete = message.complete](TimePoint now) mutable {
-        if (complete) complete(now, request);
-        apply_offer(now, request);
-      };
-    } catch (const std::exception&) {
-      return [error = std::current_exception()](TimePoint) { std::rethrow_exception(error); };
-    }
+    return [this, request = message.parse(), complete = message.complete](TimePoint now) mutable {
+      if (complete) complete(now, request);
+      apply_offer(now, request);
+    };
+  });
+}
+
+void MediaConnection::check_offer(std::function<void()> check, std::function<void()> proceed) {
+  const auto job = [check = std::move(check), proceed = std::move(proceed)] {
+    check();
+    return [proceed](TimePoint) { proceed(); };
+  };
+  jobs_->post_job([this, job] {
+    return [this, finish_job = run_job(job)](TimePoint now) {
+      if (!is_closed_) finish_negotiation_job(now, finish_job);
+    };
   });
 }
 
@@ -74,19 +91,22 @@ void MediaConnection::post_negotiation_job(JobQueue::Job job) {
   }
   ++pending_negotiation_count_;
   jobs_->post_job([this, job = std::move(job)] {
-    return [this, finish_job = job()](TimePoint now) {
+    return [this, finish_job = run_job(job)](TimePoint now) {
       --pending_negotiation_count_;
-      if (!handler_.accepts_offers()) return;
-      handler_.run_guarded(now, [&] {
-        try {
-          finish_job(now);
-        } catch (const SignalingError& error) {
-          handler_.send_error(error, "offer", false);
-        } catch (const webrtc::SdpError& error) {
-          handler_.send_error({"invalid_sdp", error.what()}, "offer", false);
-        }
-      });
+      if (handler_.accepts_offers()) finish_negotiation_job(now, finish_job);
     };
+  });
+}
+
+void MediaConnection::finish_negotiation_job(TimePoint now, const JobQueue::Task& finish_job) {
+  handler_.run_guarded(now, [&] {
+    try {
+      finish_job(now);
+    } catch (const SignalingError& error) {
+      handler_.send_error(error, "offer", false);
+    } catch (const webrtc::SdpError& error) {
+      handler_.send_error({"invalid_sdp", error.what()}, "offer", false);
+    }
   });
 }
 

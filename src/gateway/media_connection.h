@@ -34,6 +34,8 @@ class MediaConnection final : private IceServer::Session::Handler {
   MediaConnection(TimePoint now, CoreResources& resources, Handler& handler, ConnectionRole role);
 
   void handle_offer(const OfferMessage& message);
+  // Runs `check` on the worker, and then `proceed` unless that has thrown. Needs no membership.
+  void check_offer(std::function<void()> check, std::function<void()> proceed);
   // The browser has applied the answer to its latest offer.
   void confirm_answer();
   // Sends a record of DTLS application data.
@@ -67,6 +69,8 @@ class MediaConnection final : private IceServer::Session::Handler {
   void handle_dtls_result(TimePoint now, const DtlsServer::Result& result);
   // Runs `job` on the worker, after the earlier offers. It returns what answers the offer.
   void post_negotiation_job(JobQueue::Job job);
+  // Reports the refusal of an offer that `finish_job` throws.
+  void finish_negotiation_job(TimePoint now, const JobQueue::Task& finish_job);
   void apply_offer(TimePoint now, const OfferRequest& request);
 
   struct DataTransport {

@@ -26,6 +26,9 @@ struct JoinRequest {
   bool accepts_redirect = false;
   // Whether a refusal leads to another attempt. Otherwise the join waits for a burst to pass.
   bool is_retried = true;
+  // Optional. Runs on another thread, and refuses the join with a SignalingError or a
+  // webrtc::SdpError before it changes anything.
+  std::function<void()> check_offer;
 
   bool has_page_id() const { return join_order > UINT32_MAX; }
 };

@@ -30,6 +30,14 @@ class SignalingSession {
     virtual WallTime get_wall_time() const = 0;
   };
 
+  // What becomes of the membership once the WebSocket has closed.
+  struct ReleasePolicy {
+    // The gateway serves it for this long, unless another connection resumes it.
+    Duration delay{};
+    // Whether the member then leaves.
+    bool is_leave = false;
+  };
+
   explicit SignalingSession(std::shared_ptr<http::WebSocket> websocket)
       : websocket_(std::move(websocket)) {}
   virtual ~SignalingSession() = default;
@@ -48,8 +56,10 @@ class SignalingSession {
   // For what cannot wait for a tick.
   virtual void handle_timeout(TimePoint /*now*/) {}
   virtual TimePoint get_next_deadline() const { return kNever; }
-  // The peer has closed the WebSocket. The membership stays unless this adds a LeaveRequest.
+  // The peer has closed the WebSocket.
   virtual void handle_close(TimePoint /*now*/) {}
+  // Called repeatedly after either side has closed it.
+  virtual ReleasePolicy get_release_policy() const { return {}; }
 
   void set_owner(Owner& owner) { owner_ = &owner; }
   http::WebSocket& get_websocket() const { return *websocket_; }

@@ -51,6 +51,7 @@ bool parse_bounded_message(std::string_view bytes, google::protobuf::Message& me
 
 AccessToken remove_record(const AccessToken& token) {
   AccessToken result{token.jwt};
+  result.state.set_restricts_subscribers(token.state.restricts_subscribers());
   result.state.mutable_data()->set_may_lose_messages(true);
   return result;
 }

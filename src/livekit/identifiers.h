@@ -12,12 +12,14 @@ namespace listcast::livekit {
 struct TrackKey {
   uint32_t member_id = 0;
   std::string label;
+  // Absent if the label names no source.
+  std::optional<bool> is_video;
 };
 
 std::string format_room_sid(uint64_t call_id);
 std::string format_participant_sid(uint32_t member_id);
 // The result is a token of SDP, whatever the bytes of `label`.
-std::string format_track_sid(uint32_t member_id, std::string_view label);
+std::string format_track_sid(uint32_t member_id, std::string_view label, bool is_video);
 // Returns nothing unless `sid` is a result of format_track_sid.
 std::optional<TrackKey> parse_track_sid(const std::string& sid);
 

@@ -167,6 +167,7 @@ void PeerConnection::update_senders(const Offer& offer,
     senders_[source] = {
         mid, std::make_unique<SendStream>(offer.get_section(mid), ssrc, downlink_, counters_),
         format_stream_id(source, options)};
+    senders_[source].stream->set_enabled(!disabled_sources_.contains(source));
     senders_[source].stream->set_accepts_duplicates(options.accepts_duplicates);
     senders_[source].stream->set_thumbnail(thumbnail_member_ids_.contains(source.member_id));
   }
@@ -176,6 +177,12 @@ void PeerConnection::set_thumbnail_members(std::set<uint32_t> member_ids) {
   thumbnail_member_ids_ = std::move(member_ids);
   for (const auto& [source, sender] : senders_)
     sender.stream->set_thumbnail(thumbnail_member_ids_.contains(source.member_id));
+}
+
+void PeerConnection::set_disabled_sources(std::set<SourceId> sources) {
+  disabled_sources_ = std::move(sources);
+  for (const auto& [source, sender] : senders_)
+    sender.stream->set_enabled(!disabled_sources_.contains(source));
 }
 
 void PeerConnection::remove_ended_streams(const Offer& offer) {

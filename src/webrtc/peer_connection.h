@@ -78,6 +78,8 @@ class PeerConnection {
   void confirm_answer();
   // The browser shows their videos so small that half of the frames suffice.
   void set_thumbnail_members(std::set<uint32_t> member_ids);
+  // Their subscriptions stay, but carry no media.
+  void set_disabled_sources(std::set<SourceId> sources);
   // Of the offers. The DTLS handshake has to check it.
   const std::string& get_remote_fingerprint() const { return remote_fingerprint_; }
   // Takes the place of the endpoint that has made the handshake. It precedes the first offer. No
@@ -209,6 +211,7 @@ class PeerConnection {
   uint32_t feedback_ssrc_ = 2;
   uint32_t last_send_ssrc_ = 1000;
   std::set<uint32_t> thumbnail_member_ids_;
+  std::set<SourceId> disabled_sources_;
   uint32_t last_received_ssrc_ = 0;
 
   // Absent until there has been a limit.

@@ -135,7 +135,7 @@ SendStream::Notices SendStream::take_notices() {
 }
 
 bool SendStream::admit_keyframe_request(TimePoint now) {
-  return !downlink_.is_overloaded() && keyframe_backoff_.try_request(now);
+  return is_enabled_ && !downlink_.is_overloaded() && keyframe_backoff_.try_request(now);
 }
 
 bool SendStream::is_idle_picture_loss(TimePoint now) const {
@@ -166,7 +166,9 @@ bool SendStream::admit_video(const PacketView& packet) {
   open_frame_track_id_ =
       packet.flags.is_end_of_frame ? std::nullopt : std::optional(packet.track_id);
   // The size of the history bounds a frame that never ends.
-  if (downlink_.is_overloaded() && (starts_frame || history_.size() >= kMaxHistorySize)) {
+  if (!is_enabled_ && starts_frame) {
+    video_state_ = VideoState::kStarting;
+  } else if (downlink_.is_overloaded() && (starts_frame || history_.size() >= kMaxHistorySize)) {
     suspend_video(downlink_.is_shedding() ? VideoState::kOverload : VideoState::kCongestion);
   } else if (starts_frame && packet.flags.is_keyframe) {
     video_state_ = VideoState::kFlowing;
@@ -196,6 +198,10 @@ void SendStream::send_media(TimePoint now, rtp::Packet& packet, const Payload& s
   }
   const auto step =
       static_cast<int16_t>(packet.sequence - std::exchange(input_sequence_, packet.sequence));
+  if (!is_enabled_ && format.codec->kind == TrackKind::kAudio) {
+    *sequence_offset_ -= step;
+    return;
+  }
   upstream_gap_count_ += std::max(step - 1, 0);
   packet.sequence += *sequence_offset_;
   packet.ssrc = ssrc_;

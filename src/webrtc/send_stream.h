@@ -56,6 +56,8 @@ class SendStream {
   // keyframe of the static source would cause the next such PLI.
   bool is_idle_picture_loss(TimePoint now) const;
   void set_accepts_duplicates(bool accepts_duplicates) { accepts_duplicates_ = accepts_duplicates; }
+  // While it is disabled, it drops all media and leaves no sequence gap.
+  void set_enabled(bool is_enabled) { is_enabled_ = is_enabled; }
   void set_thumbnail(bool is_thumbnail) { temporal_filter_.set_enabled(is_thumbnail); }
   // Returns null without RTX or transport-wide feedback.
   SharedPacket create_padding();
@@ -119,6 +121,7 @@ class SendStream {
   const uint32_t ssrc_;
   const ExtensionIds extension_ids_;
   bool accepts_duplicates_ = true;
+  bool is_enabled_ = true;
   // Whether `notices_` has any.
   bool has_notice_ = false;
   // The stream starts far from a wrap, which SRTP could not detect after a loss.

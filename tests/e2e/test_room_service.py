@@ -178,6 +178,28 @@ def test_sdk_mutes_and_updates_a_participant(deployment):
         call_sdk("updateParticipant", "class", "ann", {"metadata": "m" * 5000})
 
 
+@pytest.mark.parametrize("label", ["screen", "camera", "voice"])
+def test_mute_stops_audio_that_has_the_label_of_a_video(deployment, label):
+    call_sdk, room, events = deployment.call_sdk, f"shared-{label}", []
+    ann = deployment.join_call(deployment.create_token(room, "ann"))
+    bob = deployment.join_call(deployment.create_token(room, "bob"), events)
+    ann.publish_track(listcast.TrackKind.VIDEO, codec="vp8", label=label)
+    track_id = ann.publish_track(listcast.TrackKind.AUDIO, codec="opus", label=label)
+    wait_until(lambda: count_packets(ann, track_id, events) == 5)
+    sid = call_sdk("getParticipant", room, "ann")["tracks"][1]["sid"]
+    assert call_sdk("mutePublishedTrack", room, "ann", sid, True)["muted"]
+    wait_until(lambda: bob.get_roster().details["ann"].muted_sources)
+    assert count_packets(ann, track_id, events) == 0
+
+
+def test_unmute_reports_a_track_that_its_user_keeps_muted(deployment):
+    ann = deployment.join_call(deployment.create_token("quiet", "ann"))
+    track_id = ann.publish_track(listcast.TrackKind.AUDIO, codec="opus", label="microphone")
+    ann.set_track_muted(track_id, True)
+    [track] = deployment.call_sdk("getParticipant", "quiet", "ann")["tracks"]
+    assert deployment.call_sdk("mutePublishedTrack", "quiet", "ann", track["sid"], False)["muted"]
+
+
 def test_kick_revokes_the_old_token_and_admits_one_that_is_minted_at_once(deployment):
     for kick_member in 2 * (
         lambda: deployment.call_sdk("removeParticipant", "door", "eve"),

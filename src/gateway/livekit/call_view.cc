@@ -131,8 +131,12 @@ void LiveKitCallView::add_tracks(const ParticipantDescription& participant,
   for (lk::TrackInfo& track : *details.mutable_tracks()) track.DiscardUnknownFields();
   info.set_client_protocol(details.client_protocol());
   for (const SourceDescription& source : participant.tracks) {
-    const std::string sid = livekit::format_track_sid(participant.member_id, source.label);
-    const auto described = std::ranges::find(details.tracks(), sid, &lk::TrackInfo::sid);
+    const std::string sid = livekit::format_track_sid(participant.member_id, source.label,
+                                                      source.kind == TrackKind::kVideo);
+    const auto described = std::ranges::find_if(details.tracks(), [&](const lk::TrackInfo& entry) {
+      const std::optional<livekit::TrackKey> key = livekit::parse_track_sid(entry.sid());
+      return key && key->label == source.label;
+    });
     lk::TrackInfo track = described != details.tracks().end() ? *described : describe_track(source);
     track.set_sid(sid);
     track.set_type(source.kind == TrackKind::kAudio ? lk::AUDIO : lk::VIDEO);

@@ -70,6 +70,8 @@ LiveKitSignaling::LiveKitSignaling(std::shared_ptr<http::WebSocket> websocket,
     token_.state.clear_stream_names();
     token_.state.clear_transports();
     token_.state.clear_sections();
+    token_.state.clear_track_settings();
+    token_.state.set_restricts_subscribers(token_.state.restricts_subscribers());
     token_.record.empty()
         ? add_request(
               JoinRequest{.token = token_.jwt, .timeout = kJoinTimeout, .is_retried = is_forwarded})
@@ -80,6 +82,7 @@ LiveKitSignaling::LiveKitSignaling(std::shared_ptr<http::WebSocket> websocket,
   } else {
     state_ = State::kAwaitingSyncState;
     is_continuing_ = awaits_sync_state_ = accepts_sync_state_ = true;
+    subscriptions_.restore_state(token_.state);
     view_.mark_resumed({token_.state.roster_version(),
                         {token_.state.track_hashes().begin(), token_.state.track_hashes().end()}});
     lk::ReconnectResponse response;
@@ -123,7 +126,8 @@ void LiveKitSignaling::handle_tick(TimePoint now) {
   }
   if (data_->has_failed()) return end_session(lk::LeaveRequest::RECONNECT, lk::STATE_MISMATCH);
   if (has_answered_) record_stream_names();
-  if (get_owner().get_media_connection(ConnectionRole::kMain).is_handover_outdated())
+  if (subscriptions_.has_unsaved_settings() ||
+      get_owner().get_media_connection(ConnectionRole::kMain).is_handover_outdated())
     refresh_token();
 }
 

@@ -88,10 +88,12 @@ class LiveKitSignaling final : public SignalingSession {
   void enforce_moderation(const membership::Member& member);
   void submit_state();
   lk::ParticipantInfo describe_own_tracks() const;
-  void send_layer_demand(const std::string& sid, const std::vector<bool>& needed_layers);
+  void send_layer_demand(const std::string& label, const std::vector<bool>& needed_layers);
   void refresh_token();
   void send_token(const livekit::AccessToken& token);
   void record_stream_names();
+  // For a token that does not say whether the client restricts its subscribers.
+  void infer_restriction();
   void handle_removal();
   void request_new_join();
   void refuse_request(lk::RequestResponse response, lk::RequestResponse::Reason reason,
@@ -145,8 +147,6 @@ class LiveKitSignaling final : public SignalingSession {
   std::optional<OfferRequest> pending_offer_;
   uint32_t local_offer_id_ = 0;
   bool has_answered_ = false;
-  // The client allows only some subscribers, which no gateway can enforce. Nobody gets its tracks.
-  bool restricts_subscribers_ = false;
   // The tracks that the client has been asked to mute, and has not mentioned since.
   std::set<std::string> mute_requested_sids_;
   std::string reported_room_;

@@ -1,7 +1,7 @@
 // What a LiveKitSignaling tells its client about the call, and the gateway about its client.
 #include "gateway/livekit/livekit_signaling.h"
+#include "gateway/media_connection.h"
 #include "livekit/descriptions.h"
-#include "livekit/identifiers.h"
 
 namespace listcast::gateway {
 
@@ -68,11 +68,16 @@ void LiveKitSignaling::enforce_moderation(const membership::Member& member) {
 }
 
 void LiveKitSignaling::submit_state() {
-  // Until the client has described its tracks again, what the core has inherited holds.
-  if (awaits_sync_state_) return;
+  get_owner()
+      .get_media_connection(ConnectionRole::kMain)
+      .get_peer_connection()
+      .set_disabled_sources(subscriptions_.list_disabled_sources());
+  // Until the client has described a track again, what the core has inherited holds.
+  if (awaits_sync_state_ && publications_.list_tracks().empty()) return;
   StateRequest state{.roster_version = find_roster()->version};
   for (const LiveKitPublications::Track& track : publications_.list_tracks()) {
-    if (track.info.muted() || restricts_subscribers_) state.muted_labels.insert(track.label);
+    if (track.info.muted() || token_.state.restricts_subscribers())
+      state.muted_labels.insert(track.label);
   }
   for (const ParticipantDescription& participant : view_.list_participants()) {
     const uint32_t id = participant.member_id;
@@ -104,17 +109,16 @@ void LiveKitSignaling::handle_content(const QualityEvent& event) {
 
 void LiveKitSignaling::handle_content(const LayerDemandEvent& event) {
   for (const PublicationDemand& demand : event.publications)
-    send_layer_demand(livekit::format_track_sid(member_id_, demand.label), demand.needed_layers);
+    send_layer_demand(demand.label, demand.needed_layers);
 }
 
-void LiveKitSignaling::send_layer_demand(const std::string& sid,
+void LiveKitSignaling::send_layer_demand(const std::string& label,
                                          const std::vector<bool>& needed_layers) {
   const auto& tracks = publications_.list_tracks();
-  const auto track =
-      std::ranges::find(tracks, sid, [](const auto& entry) { return entry.info.sid(); });
+  const auto track = std::ranges::find(tracks, label, &LiveKitPublications::Track::label);
   if (track == tracks.end() || track->info.type() != lk::VIDEO || needed_layers.empty()) return;
   lk::SubscribedQualityUpdate update;
-  update.set_track_sid(sid);
+  update.set_track_sid(track->info.sid());
   // SDKs differ in the quality that they give to the highest of fewer than three layers.
   for (const lk::VideoQuality quality : {lk::LOW, lk::MEDIUM, lk::HIGH}) {
     lk::SubscribedQuality& entry = *update.add_subscribed_qualities();

@@ -155,8 +155,11 @@ void LiveKitSignaling::handle_content(const RequestResultEvent& event) {
 }
 
 void LiveKitSignaling::handle_permission(const lk::SubscriptionPermission& request) {
-  restricts_subscribers_ = !request.all_participants();
-  if (!restricts_subscribers_) return;
+  const bool was_restricted =
+      !token_.state.has_restricts_subscribers() || token_.state.restricts_subscribers();
+  token_.state.set_restricts_subscribers(!request.all_participants());
+  if (was_restricted || !request.all_participants()) refresh_token();
+  if (request.all_participants()) return;
   refuse_request({}, lk::RequestResponse::UNSUPPORTED_TYPE,
                  "this server does not support subscription permissions, so nobody receives the "
                  "tracks until all participants are allowed");

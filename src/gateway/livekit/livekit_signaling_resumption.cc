@@ -42,14 +42,31 @@ void LiveKitSignaling::handle_sync_state(const lk::SyncState& state) {
   awaits_sync_state_ = false;
   if (!has_two_connections_ && is_continuing_) previous_answer_ = state.answer().sdp();
   publications_.restore_tracks(now_, state);
+  if (!token_.state.has_restricts_subscribers()) infer_restriction();
   if (auto publications = publications_.bind_late_tracks())
     apply_publications(std::move(*publications));
   // This gateway starts with all layers, and the earlier one may have paused some.
   for (const LiveKitPublications::Track& track : publications_.list_tracks())
-    send_layer_demand(track.info.sid(), {true});
-  subscriptions_.restore_subscriptions(state);
+    send_layer_demand(track.label, {true});
+  // Swift's SDK and Rust's list no disabled tracks.
+  subscriptions_.restore_subscriptions(state, /*lists_disabled_tracks=*/
+                                       join_request_.client_info().sdk() == lk::ClientInfo::JS ||
+                                           !state.track_sids_disabled().empty());
   data_->restore_channels(state);
   handle_early_offer();
+}
+
+// The record of such a client has only muted tracks, although the client has not muted them all.
+void LiveKitSignaling::infer_restriction() {
+  const std::vector<TrackInfo> inherited = get_owner().find_core()->list_local_tracks();
+  const auto is_withheld = [&](const LiveKitPublications::Track& track) {
+    return !track.info.muted() && std::ranges::any_of(inherited, [&](const TrackInfo& info) {
+      return info.config.label == track.label;
+    });
+  };
+  token_.state.set_restricts_subscribers(
+      std::ranges::all_of(inherited, &TrackInfo::is_muted) &&
+      std::ranges::any_of(publications_.list_tracks(), is_withheld));
 }
 
 // An SDK notices that only when ICE fails, which can take 30 s.
@@ -106,6 +123,7 @@ void LiveKitSignaling::refresh_token() {
       state_ == State::kJoined || (state_ == State::kJoining && join_request_.reconnect());
   if (!has_response || token_.record.empty()) return;
   *token_.state.mutable_data() = data_->describe_state();
+  subscriptions_.save_state(token_.state);
   const auto& [roster_version, track_hashes] = view_.get_knowledge();
   token_.state.set_roster_version(roster_version);
   *token_.state.mutable_track_hashes() = {track_hashes.begin(), track_hashes.end()};

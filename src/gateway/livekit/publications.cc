@@ -96,7 +96,7 @@ const LiveKitPublications::Track& LiveKitPublications::add_track(
   }
   Track& track = tracks_.emplace_back(Track{request.cid(), choose_label(request), {}, "", now});
   lk::TrackInfo& info = track.info;
-  info.set_sid(livekit::format_track_sid(member_id, track.label));
+  info.set_sid(livekit::format_track_sid(member_id, track.label, request.type() == lk::VIDEO));
   info.set_type(request.type());
   info.set_name(request.name());
   info.set_muted(request.muted());

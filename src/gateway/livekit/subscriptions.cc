@@ -10,6 +10,8 @@ constexpr size_t kMaxSidBytes = 400;
 // Of each kind. The rest of an offer's sections are for publications and the data channels.
 constexpr size_t kMaxReceivingSectionCount =
     (webrtc::kMaxSectionCount - kMaxTracksPerMember - 2) / 2;
+// Bounds the token's size.
+constexpr int kMaxSavedSettingsCount = 2 * kMaxReceivingSectionCount;
 // A layer may be this much smaller than the element that shows it.
 constexpr double kMinSizeRatio = 0.9;
 // As in web/client/video_demand.ts.
@@ -60,12 +62,39 @@ void LiveKitSubscriptions::apply_settings(const lk::UpdateTrackSettings& request
   for (const std::string& sid : request.track_sids()) {
     Settings* settings = find_or_add_settings(sid);
     if (settings == nullptr) continue;
-    settings->video = {request.disabled(), request.quality(), request.height()};
+    const VideoSettings video{request.disabled(), request.quality(), request.height()};
+    has_unsaved_settings_ |= std::exchange(settings->video, video) != video;
   }
 }
 
-void LiveKitSubscriptions::restore_subscriptions(const lk::SyncState& state) {
+void LiveKitSubscriptions::save_state(livekit::state::ReconnectionState& state) {
+  has_unsaved_settings_ = false;
+  state.clear_track_settings();
+  for (const auto& [sid, settings] : settings_) {
+    if (settings.video == VideoSettings{} || state.track_settings_size() == kMaxSavedSettingsCount)
+      continue;
+    livekit::state::TrackSettings& saved = (*state.mutable_track_settings())[sid];
+    saved.set_is_disabled(settings.video.is_disabled);
+    saved.set_quality(settings.video.quality);
+    saved.set_height(settings.video.height);
+  }
+}
+
+void LiveKitSubscriptions::restore_state(const livekit::state::ReconnectionState& state) {
+  for (const auto& [sid, saved] : state.track_settings()) {
+    Settings* settings = find_or_add_settings(sid);
+    if (settings == nullptr) continue;
+    settings->video = {saved.is_disabled(), static_cast<lk::VideoQuality>(saved.quality()),
+                       saved.height()};
+  }
+}
+
+void LiveKitSubscriptions::restore_subscriptions(const lk::SyncState& state,
+                                                 bool lists_disabled_tracks) {
   apply_subscription(state.subscription());
+  if (!lists_disabled_tracks) return;
+  has_unsaved_settings_ = true;
+  for (auto& [sid, settings] : settings_) settings.video.is_disabled = false;
   for (const std::string& sid : state.track_sids_disabled()) {
     if (Settings* settings = find_or_add_settings(sid)) settings->video.is_disabled = true;
   }
@@ -179,6 +208,14 @@ MemberState LiveKitSubscriptions::describe_video_demand(uint32_t member_id) cons
   return {
       .video_preference = {.is_enabled = max_layer.has_value(), .max_layer = max_layer.value_or(0)},
       .is_thumbnail = is_thumbnail};
+}
+
+std::set<webrtc::SourceId> LiveKitSubscriptions::list_disabled_sources() const {
+  std::set<webrtc::SourceId> sources;
+  for (const auto& [sid, settings] : settings_) {
+    if (settings.video.is_disabled && tracks_.contains(sid)) sources.insert(tracks_.at(sid).source);
+  }
+  return sources;
 }
 
 }  // namespace listcast::gateway

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gateway/livekit/publications.h"
+#include "livekit/reconnection.pb.h"
 
 namespace listcast::gateway {
 
@@ -17,6 +18,8 @@ class LiveKitSubscriptions {
     lk::VideoQuality quality = lk::HIGH;
     // Of the element that shows the video, or 0.
     uint32_t height = 0;
+
+    bool operator==(const VideoSettings&) const = default;
   };
 
   explicit LiveKitSubscriptions(bool subscribes_by_default)
@@ -27,10 +30,15 @@ class LiveKitSubscriptions {
   void apply_subscription(const lk::UpdateSubscription& request);
   void apply_settings(const lk::UpdateTrackSettings& request);
   // Continues what an earlier gateway has answered.
-  void restore_subscriptions(const lk::SyncState& state);
+  void restore_subscriptions(const lk::SyncState& state, bool lists_disabled_tracks);
   void restore_sections(const webrtc::Offer& answer);
   // The next offer assigns no other track than `sid` to the section, or none if `sid` is empty.
   void restore_section(const std::string& mid, const std::string& sid);
+
+  // For what not every SDK repeats.
+  void save_state(livekit::state::ReconnectionState& state);
+  void restore_state(const livekit::state::ReconnectionState& state);
+  bool has_unsaved_settings() const { return has_unsaved_settings_; }
 
   // Assigns the free sections of `request`, and sets its subscriptions.
   void complete_offer(OfferRequest& request);
@@ -40,6 +48,7 @@ class LiveKitSubscriptions {
   const std::map<std::string, std::string>& get_assigned_sids() const { return assigned_sids_; }
   // One state covers all videos of a member.
   MemberState describe_video_demand(uint32_t member_id) const;
+  std::set<webrtc::SourceId> list_disabled_sources() const;
 
  private:
   // For audio, and for video.
@@ -66,6 +75,7 @@ class LiveKitSubscriptions {
   // The receiving sections that the client has, or has been asked for. Absent before its offer.
   std::optional<SectionCounts> section_counts_;
   bool awaits_offer_ = false;
+  bool has_unsaved_settings_ = false;
 };
 
 }  // namespace listcast::gateway

@@ -6,6 +6,7 @@
 namespace listcast::gateway {
 
 // Adds the routes of WHIP (docs/whip.md). `dispatcher` outlives the server's threads.
-void add_whip_routes(http::Server& server, SignalingDispatcher& dispatcher);
+void add_whip_routes(http::Server& server, SignalingDispatcher& dispatcher,
+                     ConfigSource get_config);
 
 }  // namespace listcast::gateway

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "client/client_core.h"
+#include "gateway/local_tracks.h"
 
 namespace listcast::gateway {
 namespace {
@@ -15,6 +16,8 @@ constexpr Duration kSilenceTimeout = 15s;
 
 OfferRequest read_offer(const std::string& sdp) {
   OfferRequest request{webrtc::parse_offer(sdp)};
+  if (!request.offer.transport_defect.empty())
+    throw webrtc::SdpError(std::string(request.offer.transport_defect));
   std::set<std::string> labels;
   for (const webrtc::MediaSection& section : request.offer.sections) {
     if (!section.can_send || section.is_stopped || section.media == "application") continue;
@@ -26,23 +29,31 @@ OfferRequest read_offer(const std::string& sdp) {
   }
   request.needs_close_notice = true;
   if (labels.empty()) throw webrtc::SdpError("the offer sends neither audio nor video");
+  LocalTracks::check_publications(request.publications);
   return request;
 }
 
 }  // namespace
 
 WhipSignaling::WhipSignaling(std::shared_ptr<http::WebSocket> websocket, const std::string& token,
-                             std::string offer, std::string location, http::Responder respond)
+                             std::string offer, std::string location, http::Responder respond,
+                             std::shared_ptr<WhipResource> resource)
     : SignalingSession(std::move(websocket)),
-      offer_(std::move(offer)),
       location_(std::move(location)),
-      respond_(std::move(respond)) {
-  add_request(JoinRequest{.token = token, .timeout = kJoinTimeout, .is_retried = false});
+      respond_(std::move(respond)),
+      resource_(std::move(resource)) {
+  add_request(JoinRequest{
+      .token = token,
+      .timeout = kJoinTimeout,
+      .is_retried = false,
+      .check_offer = [result = offer_, sdp = std::move(offer)] { *result = read_offer(sdp); }});
 }
 
 void WhipSignaling::handle_event(TimePoint /*now*/, const Event& event) {
   if (std::holds_alternative<JoinedEvent>(event)) {
-    add_request(OfferMessage{[offer = std::move(offer_)] { return read_offer(offer); }});
+    add_request(OfferMessage{[offer = offer_] { return std::move(*offer); }});
+  } else if (std::holds_alternative<LeftEvent>(event)) {
+    resource_->finish_session(WhipResource::State::kDeleted);
   } else if (const auto* answer = std::get_if<AnswerEvent>(&event)) {
     if (!respond_({.status = 201,
                    .body = answer->sdp,
@@ -72,6 +83,8 @@ void WhipSignaling::handle_event(TimePoint /*now*/, const Event& event) {
 }
 
 void WhipSignaling::handle_error(const ErrorEvent& error) {
+  if (error.code == "removed" || error.code == "replaced")
+    resource_->finish_session(WhipResource::State::kDeleted);
   // The client can neither move nor offer again.
   if (!error.is_fatal && error.request_type != "offer" && error.code != "draining") return;
   respond_(http::make_json_response({{"error", error.message}, {"code", error.code}},

@@ -1,17 +1,8 @@
 // LiveKit's signaling against a gateway core. tests/e2e/test_livekit.py has the real SDKs.
-#include <fmt/format.h>
-#include <gmock/gmock.h>
-
-#include <regex>
-
 #include "client/control/data_stream.h"
-#include "gateway/livekit/livekit_signaling.h"
-#include "tests/support/webrtc_offer.h"
-#include "tests/unit/gateway/gateway_fixture.h"
-#include "webrtc/secure_transport.h"
-#include "webrtc/stun.h"
+#include "tests/unit/gateway/livekit_fixture.h"
 
-namespace listcast::gateway {
+namespace listcast::gateway::livekit_testing {
 namespace {
 
 using ::testing::HasSubstr;
@@ -19,196 +10,7 @@ using ::testing::IsEmpty;
 using ::testing::Not;
 using ::testing::SizeIs;
 
-// Every client has this certificate.
-const webrtc::DtlsContext& get_client_context() {
-  static const webrtc::DtlsContext kContext;
-  return kContext;
-}
-
-std::string set_fingerprint(const std::string& sdp) {
-  return std::regex_replace(sdp, std::regex("sha-256 [^\r]*"),
-                            "sha-256 " + get_client_context().get_fingerprint());
-}
-
-std::string find_attribute(const std::string& sdp, const std::string& name) {
-  std::smatch match;
-  std::regex_search(sdp, match, std::regex("a=" + name + "(\\S+)"));
-  return match.str(1);
-}
-
-lk::SignalRequest make_publishing_offer(const std::string& track_id) {
-  lk::SignalRequest request;
-  request.mutable_offer()->set_sdp(set_fingerprint(std::regex_replace(
-      testing::kWebRtcOffer, std::regex("a=sendonly"), "a=sendonly\r\na=msid:- " + track_id)));
-  return request;
-}
-
-// The ICE, DTLS and SRTP of a client's peer connection.
-struct ClientTransport {
-  explicit ClientTransport(testing::MemoryNetwork::Port& bound_port) : port(bound_port) {}
-
-  testing::MemoryNetwork::Port& port;
-  SocketAddress gateway_address;
-  webrtc::Counters counters;
-  webrtc::SecureTransport transport{
-      get_client_context(),
-      [this](ByteView datagram, size_t) { port.send_datagram(gateway_address, datagram); },
-      counters, webrtc::DtlsRole::kClient};
-  // Of the authentic RTP packets.
-  std::set<uint32_t> ssrcs;
-  std::vector<uint16_t> transport_sequences;
-};
-
-struct Client {
-  void send_request(const lk::SignalRequest& request) const {
-    websocket->to_gateway.push_back(request.SerializeAsString());
-  }
-
-  // With `count` sections that receive video, and three that receive audio.
-  void send_offer(size_t count) const {
-    std::string sdp = testing::kWebRtcOffer;
-    for (size_t mid = 2; mid <= count + 3; ++mid) {
-      const bool is_video = mid <= count;
-      sdp += fmt::format(
-          "m={} 9 UDP/TLS/RTP/SAVPF {}\r\nc=IN IP4 0.0.0.0\r\na=recvonly\r\n"
-          "a=rtpmap:96 VP8/90000\r\na=rtpmap:111 opus/48000/2\r\na=mid:{}\r\n",
-          is_video ? "video" : "audio", is_video ? 96 : 111, is_video ? mid : 100 + mid - count);
-    }
-    lk::SignalRequest request;
-    request.mutable_offer()->set_sdp(set_fingerprint(sdp));
-    send_request(request);
-  }
-
-  // Accepts all sections of the gateway's offer.
-  void send_answer(const std::string& offer) const {
-    lk::SignalRequest request;
-    request.mutable_answer()->set_sdp(
-        set_fingerprint(std::regex_replace(offer, std::regex("a=sendonly"), "a=recvonly")));
-    send_request(request);
-  }
-
-  // Removes and returns the responses of one type.
-  std::vector<lk::SignalResponse> take_responses(lk::SignalResponse::MessageCase type) const {
-    std::vector<lk::SignalResponse> responses;
-    std::erase_if(websocket->to_browser, [&](const std::string& bytes) {
-      lk::SignalResponse response;
-      EXPECT_TRUE(response.ParseFromString(bytes));
-      if (response.message_case() == type) responses.push_back(response);
-      return response.message_case() == type;
-    });
-    return responses;
-  }
-
-  livekit::AccessToken take_token() const {
-    const auto responses = take_responses(lk::SignalResponse::kRefreshToken);
-    return livekit::parse_access_token(responses.at(responses.size() - 1).refresh_token());
-  }
-
-  std::shared_ptr<testing::MemoryWebSocket> websocket =
-      std::make_shared<testing::MemoryWebSocket>();
-};
-
-class LiveKitTest : public GatewayFixture {
- protected:
-  Client connect_client(livekit::AccessToken token, bool reconnects = false,
-                        size_t gateway_index = 0) {
-    Client client;
-    lk::JoinRequest request;
-    request.mutable_connection_settings()->set_auto_subscribe(true);
-    request.set_reconnect(reconnects);
-    request.mutable_client_info()->set_protocol(protocol_);
-    request.mutable_client_info()->set_sdk(sdk_);
-    gateways_[gateway_index].open_session(
-        client.websocket, std::make_unique<LiveKitSignaling>(client.websocket, std::move(token),
-                                                             request, has_two_connections_));
-    run_for(2s);
-    return client;
-  }
-
-  lk::SessionDescription negotiate_sections(const Client& client, size_t count) {
-    client.send_offer(count);
-    run_for(100ms);
-    return client.take_responses(lk::SignalResponse::kAnswer).at(0).answer();
-  }
-
-  ClientTransport& add_transport() {
-    return transports_.emplace_back(
-        network_.bind(SocketAddress::from_ipv4(0x0e000001 + transports_.size(), 1)));
-  }
-
-  // Makes an ICE check, and a handshake unless there has been one. `sdp` is the gateway's.
-  void connect_transport(ClientTransport& client, const std::string& sdp,
-                         size_t gateway_index = 0) {
-    client.gateway_address = SocketAddress::from_ipv4(kFirstGatewayHost + gateway_index, 1);
-    client.port.handle_datagram = [&client,
-                                   fingerprint = find_attribute(sdp, "fingerprint:sha-256 ")](
-                                      const SocketAddress& /*source*/, MutableBytes datagram) {
-      webrtc::SrtpTransport::InboundBuffer buffer;
-      const ByteView packet = client.transport.handle_datagram(datagram, fingerprint, buffer);
-      if (packet.empty() || rtp::is_rtcp(packet)) return;
-      const auto record_sequence = [&](uint8_t id, ByteView value) {
-        if (id == 3) client.transport_sequences.push_back(value[0] << 8 | value[1]);
-      };
-      rtp::for_each_extension_element(rtp::parse_packet(packet).value().extension, record_sequence);
-      client.ssrcs.insert(rtp::parse_packet(packet).value().ssrc);
-    };
-    // A route belongs to one session.
-    ++client.port.address.port;
-    client.port.send_datagram(
-        client.gateway_address,
-        webrtc::encode_binding_request(find_attribute(sdp, "ice-ufrag:") + ":a",
-                                       find_attribute(sdp, "ice-pwd:"), random_));
-    client.transport.handle_timeout();
-    run_for(500ms);
-  }
-
-  // Answers offers until none follows, and returns the last.
-  lk::SessionDescription answer_offers(const Client& client) {
-    lk::SessionDescription offer;
-    for (auto offers = client.take_responses(lk::SignalResponse::kOffer); !offers.empty();
-         offers = client.take_responses(lk::SignalResponse::kOffer)) {
-      EXPECT_THAT(offers, SizeIs(1));
-      offer = offers[0].offer();
-      client.send_answer(offer.sdp());
-      run_for(200ms);
-    }
-    return offer;
-  }
-
-  // Returns the response to the request for a track.
-  lk::SignalResponse add_track(const Client& client, lk::TrackSource source) {
-    lk::SignalRequest request;
-    request.mutable_add_track()->set_cid("cid");
-    request.mutable_add_track()->set_source(source);
-    request.mutable_add_track()->set_type(lk::VIDEO);
-    client.send_request(request);
-    run_for(10ms);
-    const auto published = client.take_responses(lk::SignalResponse::kTrackPublished);
-    return published.empty() ? client.take_responses(lk::SignalResponse::kRequestResponse).at(0)
-                             : published.at(0);
-  }
-
-  // As a new client sees them.
-  std::vector<std::string> list_track_sids(const std::string& identity) {
-    const Client observer = connect_client({create_token("observer")});
-    std::vector<std::string> sids;
-    for (const lk::SignalResponse& response :
-         observer.take_responses(lk::SignalResponse::kUpdate)) {
-      for (const lk::ParticipantInfo& info : response.update().participants()) {
-        if (info.identity() != identity) continue;
-        sids.clear();
-        for (const lk::TrackInfo& track : info.tracks()) sids.push_back(track.sid());
-      }
-    }
-    return sids;
-  }
-
-  // Of the clients that connect later.
-  bool has_two_connections_ = false;
-  int protocol_ = 15;
-  lk::ClientInfo::SDK sdk_ = lk::ClientInfo::UNKNOWN;
-  std::deque<ClientTransport> transports_;
-};
+class LiveKitTest : public LiveKitFixture {};
 INSTANTIATE_TEST_SUITE_P(Seeds, LiveKitTest, ::testing::Values(1));
 
 TEST_P(LiveKitTest, AsksOnceForMissingSectionsAlsoIfAnOfferCrosses) {
@@ -298,7 +100,7 @@ TEST_P(LiveKitTest, OfferThatOvertakesTheSyncStateKeepsTheClientsTracks) {
     run_for(100ms);
   }
   EXPECT_THAT(second.take_responses(lk::SignalResponse::kAnswer), SizeIs(1));
-  EXPECT_THAT(list_track_sids("ann"), SizeIs(1));
+  EXPECT_THAT(list_tracks("ann"), SizeIs(1));
 }
 
 // The Rust SDK does that if it was negotiating.
@@ -319,7 +121,7 @@ TEST_P(LiveKitTest, SyncStateThatFollowsTheAnswerRestoresTheClientsTracks) {
     run_for(1s);
     EXPECT_THAT(second.take_responses(lk::SignalResponse::kAnswer), SizeIs(1));
     second.send_request(sync_request);
-    EXPECT_THAT(list_track_sids("ann"), SizeIs(1)) << has_two_connections;
+    EXPECT_THAT(list_tracks("ann"), SizeIs(1)) << has_two_connections;
   }
 }
 
@@ -338,7 +140,7 @@ TEST_P(LiveKitTest, PublishesATrackAgainUnderAnotherId) {
   add_track(first, lk::CAMERA);
   first.send_request(offer);
   run_for(1s);
-  EXPECT_THAT(list_track_sids("ann"), SizeIs(1));
+  EXPECT_THAT(list_tracks("ann"), SizeIs(1));
 
   lk::SignalRequest request;
   const auto updates = first.take_responses(lk::SignalResponse::kUpdate);
@@ -353,7 +155,7 @@ TEST_P(LiveKitTest, PublishesATrackAgainUnderAnotherId) {
   second.send_request(request);
   second.send_request(offer);
   run_for(1s);
-  EXPECT_THAT(list_track_sids("ann"), SizeIs(1));
+  EXPECT_THAT(list_tracks("ann"), SizeIs(1));
 }
 
 TEST_P(LiveKitTest, RecordThatPrecedesATrackDoesNotUnpublishIt) {
@@ -608,4 +410,4 @@ TEST_P(LiveKitTest, MalformedMessageOrOfferEndsTheMembership) {
 }
 
 }  // namespace
-}  // namespace listcast::gateway
+}  // namespace listcast::gateway::livekit_testing

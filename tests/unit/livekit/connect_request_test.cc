@@ -65,10 +65,15 @@ TEST(AccessTokenTest, KeepsItsJwtAndItsState) {
   EXPECT_THAT([] { parse_access_token("a.b.c~record"); }, throws_message("damaged"));
 }
 
-RC_GTEST_PROP(TrackSidTest, NamesAnyLabel, (uint32_t member_id, const std::string& label)) {
+RC_GTEST_PROP(TrackSidTest, NamesAnyLabel, (uint32_t member_id, bool is_video)) {
+  const std::string label = *rc::gen::oneOf(
+      rc::gen::arbitrary<std::string>(),
+      rc::gen::element<std::string>("camera", "microphone:2", "screen", "screen-audio"));
   const TrackKey key =
-      parse_track_sid(format_track_sid(member_id, label)).value_or(TrackKey{0, "?"});
+      parse_track_sid(format_track_sid(member_id, label, is_video)).value_or(TrackKey{0, "?"});
   RC_ASSERT(key.member_id == member_id && key.label == label);
+  RC_ASSERT(key.is_video.has_value() == (get_label_source(label) != proto::UNKNOWN));
+  RC_ASSERT(key.is_video.value_or(is_video) == is_video);
 }
 
 }  // namespace
