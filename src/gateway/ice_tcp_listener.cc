@@ -3,15 +3,16 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
+#include "io/clock.h"
 #include "io/udp_socket.h"
 #include "rtp/byte_order.h"
 
 namespace listcast::gateway {
 namespace {
 
-// Together they hold a keyframe. More would only be stale when it arrives.
 constexpr int kMaxUnsentKernelBytes = 64 * 1024;
-constexpr size_t kMaxOutputBytes = 64 * 1024;
+// Holds the keyframes of a call, which TCP's window takes several round trips to admit.
+constexpr size_t kMaxOutputBytes = 2 * 1024 * 1024;
 
 void set_option(const io::FileDescriptor& socket, int level, int name, int value) {
   setsockopt(socket.get(), level, name, &value, sizeof(value));
@@ -100,6 +101,8 @@ void IceTcpConnections::add_connection(IceTcpConnection connection) {
   IceTcpConnection& entry = connections_[connection.source];
   entry = std::move(connection);
   loop_.add_reader(entry.socket.get(), [this, &entry] {
+    if (!entry.output.empty() && !write_output(entry))
+      loop_.set_write_interest(entry.socket.get(), false);
     entry.read_input() ? handle_frames(entry) : close_connection(entry.source);
   });
   handle_frames(entry);
@@ -115,17 +118,35 @@ void IceTcpConnections::send_datagram_batch(const SocketAddress& destination, By
                                             size_t datagram_size) {
   const auto entry = connections_.find(destination);
   if (entry == connections_.end()) return;
-  Bytes& output = entry->second.output;
+  IceTcpConnection& connection = entry->second;
+  const TimePoint now = io::read_clock();
+  const bool is_waiting = !connection.output.empty();
+  if (is_waiting && (now - connection.output.front().first > kMaxOutputAge ||
+                     connection.output_size > kMaxOutputBytes)) {
+    return;
+  }
+  Bytes& frames = connection.output.emplace_back(now, Bytes()).second;
   split_datagram_batch(batch, datagram_size, [&](ByteView datagram) {
-    if (output.size() >= kMaxOutputBytes) return;
-    output.push_back(datagram.size() >> 8);
-    output.push_back(datagram.size());
-    output.insert(output.end(), datagram.begin(), datagram.end());
+    frames.push_back(datagram.size() >> 8);
+    frames.push_back(datagram.size());
+    frames.insert(frames.end(), datagram.begin(), datagram.end());
   });
-  // The rest leaves with the next batch, and the reader notices an error.
-  const ssize_t size =
-      ::send(entry->second.socket.get(), output.data(), output.size(), MSG_NOSIGNAL);
-  if (size > 0) output.erase(output.begin(), output.begin() + size);
+  connection.output_size += frames.size();
+  if (!is_waiting && write_output(connection))
+    loop_.set_write_interest(connection.socket.get(), true);
+}
+
+// The reader notices an error.
+bool IceTcpConnections::write_output(IceTcpConnection& connection) {
+  for (; !connection.output.empty(); connection.output.pop_front()) {
+    Bytes& frames = connection.output.front().second;
+    const ssize_t size = std::max<ssize_t>(
+        ::send(connection.socket.get(), frames.data(), frames.size(), MSG_NOSIGNAL), 0);
+    frames.erase(frames.begin(), frames.begin() + size);
+    connection.output_size -= size;
+    if (!frames.empty()) return true;
+  }
+  return false;
 }
 
 void IceTcpConnections::close_connection(SocketAddress address) {

@@ -20,7 +20,9 @@ struct IceTcpConnection {
   SocketAddress source;
   io::FileDescriptor socket;
   Bytes input;
-  Bytes output;
+  // What the kernel has not taken yet: the frames of each batch, with its time.
+  std::list<std::pair<TimePoint, Bytes>> output;
+  size_t output_size = 0;
 };
 
 // Accepts connections, and keeps each until its first frame has arrived.
@@ -58,6 +60,9 @@ class IceTcpConnections final : public DatagramSink {
   // Returns false for a datagram that belongs to no session, which closes the connection.
   using DatagramHandler = std::function<bool(const SocketAddress& source, ByteView datagram)>;
 
+  // A link that has not taken a datagram for this long is congested.
+  static constexpr Duration kMaxOutputAge = 1s;
+
   IceTcpConnections(io::EventLoop& loop, DatagramHandler handle_datagram)
       : loop_(loop), handle_datagram_(std::move(handle_datagram)) {}
   IceTcpConnections(const IceTcpConnections&) = delete;
@@ -73,6 +78,8 @@ class IceTcpConnections final : public DatagramSink {
 
  private:
   void handle_frames(IceTcpConnection& connection);
+  // Returns whether some output remains.
+  static bool write_output(IceTcpConnection& connection);
 
   io::EventLoop& loop_;
   DatagramHandler handle_datagram_;

@@ -21,6 +21,12 @@ void EventLoop::add_reader(int descriptor, Callback callback) {
   readers_[descriptor] = std::make_shared<Callback>(std::move(callback));
 }
 
+void EventLoop::set_write_interest(int descriptor, bool has_interest) {
+  epoll_event event{.events = has_interest ? EPOLLIN | EPOLLOUT : EPOLLIN,
+                    .data = {.fd = descriptor}};
+  check_system_call(epoll_ctl(epoll_.get(), EPOLL_CTL_MOD, descriptor, &event), "EPOLL_CTL_MOD");
+}
+
 void EventLoop::remove_reader(int descriptor) {
   if (readers_.erase(descriptor) > 0) epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
 }

@@ -22,6 +22,8 @@ class EventLoop {
 
   // Calls `callback` from run_once while `descriptor` is readable (level-triggered).
   void add_reader(int descriptor, Callback callback);
+  // Whether the callback of a reader also runs while `descriptor` is writable.
+  void set_write_interest(int descriptor, bool has_interest);
   // May be called from a callback. Call it before closing the descriptor.
   void remove_reader(int descriptor);
 

@@ -35,10 +35,10 @@ std::optional<OutboundTranslator::Content> OutboundTranslator::translate_content
   } else {
     // Video that resumes within a keyframe keeps its gap, which tells the decoder.
     if (std::exchange(awaits_keyframe_, false) &&
-        codec_.classify_payload(media->payload) == FrameType::kKeyframe)
+        codec_->classify_payload(media->payload) == FrameType::kKeyframe)
       rewriter_.close_sequence_gap();
     content->media = rewriter_.rewrite_packet(now, *media);
-    content->media->payload_type = codec_.payload_type;
+    content->media->payload_type = codec_->payload_type;
   }
   content->report = rewriter_.take_sender_report(now);
   return content;
@@ -61,7 +61,7 @@ bool OutboundTranslator::select_layer(TimePoint now, const PacketView& packet) {
     repair_end_times_[*track_id_] = now + kMaxRepairDelay;
     rewriter_.end_source();
   }
-  has_keyframes_ |= packet.flags.is_keyframe && codec_.kind == TrackKind::kVideo;
+  has_keyframes_ |= packet.flags.is_keyframe && codec_->kind == TrackKind::kVideo;
   track_id_ = packet.track_id;
   arrival_time_ = now;
   waiting_track_id_.reset();

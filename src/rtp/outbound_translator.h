@@ -26,7 +26,7 @@ class OutboundTranslator {
 
   // Players synchronize the streams that have the same `canonical_name`.
   OutboundTranslator(const Codec& codec, std::string canonical_name)
-      : codec_(codec), rewriter_(codec.clock_rate), canonical_name_(std::move(canonical_name)) {}
+      : codec_(&codec), rewriter_(codec.clock_rate), canonical_name_(std::move(canonical_name)) {}
 
   // Returns nothing if the payload is neither RTP nor RTCP.
   std::optional<Datagrams> translate_packet(TimePoint now, const PacketView& packet);
@@ -40,7 +40,9 @@ class OutboundTranslator {
   // Returns the RTCP datagram that ends the stream.
   Bytes encode_goodbye() const;
 
-  const Codec& get_codec() const { return codec_; }
+  const Codec& get_codec() const { return *codec_; }
+  // For a stream whose codec changes. The clock rate has to be the same.
+  void set_codec(const Codec& codec) { codec_ = &codec; }
   // Absent before the first packet.
   std::optional<uint32_t> get_ssrc() const { return rewriter_.get_output_ssrc(); }
   // Also absent from end_track to the next packet.
@@ -52,7 +54,7 @@ class OutboundTranslator {
   // Returns whether `packet` belongs to the current layer, which it may change.
   bool select_layer(TimePoint now, const PacketView& packet);
 
-  const Codec& codec_;
+  const Codec* codec_;
   StreamRewriter rewriter_;
   TimePoint arrival_time_;
   // The layer that the player gets.

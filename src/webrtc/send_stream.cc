@@ -65,6 +65,7 @@ bool SendStream::send_packet(TimePoint now, const rtp::SourcePacket& source,
     translator_.handle_gap({.track_id = packet.track_id, .reason = GapReason::kSkipped});
     return admit_keyframe_request(now);
   }
+  translator_.set_codec(codec);
   auto content = translator_.translate_content(now, packet, source.get_media());
   if (!content) {
     ++counters_.invalid_rtp_count;

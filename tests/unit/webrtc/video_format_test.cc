@@ -66,6 +66,18 @@ TEST(VideoFormatTest, H264UsesTheLowestProfileThatDecodesTheStream) {
   EXPECT_THAT(receiver.decoding_problems, IsEmpty());
 }
 
+TEST(VideoFormatTest, WithheldH264ResumesWithoutASequenceGapInASectionThatPrefersVp8) {
+  VideoReceiver receiver(make_offer({{&vp8, 96}, kBaselineFormat}));
+  const auto deliver_keyframe = [&](uint16_t sequence) {
+    const std::vector<Bytes> packets = receiver.deliver_packet(
+        h264, rtp::encode_packet({true, 97, sequence, sequence, 1, {}, {}, testing::kBaselineSps}));
+    return rtp::parse_packet(packets.at(0)).value_or(rtp::Packet{}).sequence;
+  };
+  const uint16_t first_sequence = deliver_keyframe(1);
+  receiver.connection.handle_gap(kSource, {.count = 99, .reason = GapReason::kSkipped});
+  EXPECT_EQ(deliver_keyframe(101), static_cast<uint16_t>(first_sequence + 1));
+}
+
 TEST(VideoFormatTest, BaselineReceiverGetsNoHighProfileAndLearnsWhy) {
   VideoReceiver receiver(make_offer({kBaselineFormat}));
   EXPECT_THAT(receiver.list_payload_types({testing::kHighSps, testing::kPSlice}), IsEmpty());
