@@ -207,8 +207,10 @@ void ClientCore::set_track_suspended(std::uint8_t track_id, bool is_suspended) {
     media_session->set_track_suspended(track_id, is_suspended);
 }
 
-PublishResult ClientCore::publish_track(TimePoint now, TrackConfig config) {
-  const PublishResult result = implementation_->settings.tracks.publish_track(std::move(config));
+PublishResult ClientCore::publish_track_with_id(TimePoint now, TrackConfig config,
+                                                std::optional<uint8_t> track_id) {
+  const PublishResult result =
+      implementation_->settings.tracks.publish_track(std::move(config), track_id);
   implementation_->apply_settings(now);
   return result;
 }

@@ -185,7 +185,12 @@ class ClientCore {
   // Sending. Tracks can be published in any state and persist across incarnations, with sequence
   // numbers that restart at 0.
 
-  PublishResult publish_track(TimePoint now, TrackConfig config);
+  PublishResult publish_track(TimePoint now, TrackConfig config) {
+    return publish_track_with_id(now, std::move(config), std::nullopt);
+  }
+  // `track_id` must be free. Without it, the core chooses one.
+  PublishResult publish_track_with_id(TimePoint now, TrackConfig config,
+                                      std::optional<uint8_t> track_id);
   ErrorCode set_track_muted(TimePoint now, std::uint8_t track_id, bool is_muted);
   ErrorCode unpublish_track(TimePoint now, std::uint8_t track_id);
   std::vector<TrackInfo> list_local_tracks() const;

@@ -40,7 +40,8 @@ void CallMember::dispatch_events() {
 
 bool CallMember::send_media(TimePoint now, uint8_t track_id, ByteView payload, PacketFlags flags) {
   const bool is_accepted = core_.send(now, track_id, payload, flags).error == ErrorCode::kOk;
-  if (!local_tracks_.is_video(track_id)) {
+  if (const LocalTracks::Layer* layer = local_tracks_.find_layer(track_id);
+      layer != nullptr && layer->is_microphone) {
     const std::optional<rtp::Packet> packet = rtp::parse_packet(payload);
     if (is_accepted && packet) speaker_detector_.add_packet(now, member_id_, *packet);
   }
@@ -215,8 +216,10 @@ void CallMember::report_participants() {
   LISTCAST_ASSERT(own != core_.get_roster().members.end());
   send_if_changed(ParticipantsEvent{
       core_.get_roster().version, std::move(participants), own->profile,
-      membership::Member{.grants = own->grants, .muted_sources = own->muted_sources}
-          .get_blocked_sources(),
+      own->grants.is_hidden
+          ? kAllSources
+          : membership::Member{.grants = own->grants, .muted_sources = own->muted_sources}
+                .get_blocked_sources(),
       core_.get_roster().metadata});
 }
 
@@ -393,7 +396,8 @@ void CallMember::handle_packet(TimePoint now, const PacketView& view, const Payl
   quality_meter_.count_packet(packet, track->source.track_id);
   if (view.kind == TrackKind::kVideo) {
     if (!video_.admit_packet(now, track->layer, packet)) return;
-  } else if (const rtp::Packet* media = packet.get_media()) {
+  } else if (const rtp::Packet* media = packet.get_media();
+             media != nullptr && track->is_microphone) {
     speaker_detector_.add_packet(now, view.sender_id, *media);
   }
   connection_.send_packet(now, track->source, packet, *track->codec);

@@ -80,6 +80,19 @@ std::set<Element> read_set(const json& object, const char* name, size_t max_coun
   return elements;
 }
 
+std::vector<uint8_t> read_track_ids(const json& publication) {
+  std::vector<uint8_t> track_ids;
+  for (const json& element : get_list(publication, "track_ids", kMaxTracksPerMember)) {
+    if (!element.is_number_unsigned() || element >= kMaxTracksPerMember) {
+      throw SignalingError(
+          "invalid_message",
+          fmt::format("expected integers from 0 to {} in \"track_ids\"", kMaxTracksPerMember - 1));
+    }
+    track_ids.push_back(element.get<uint8_t>());
+  }
+  return track_ids;
+}
+
 SourceFilter read_source_filter(const json& message) {
   using Filter = membership::SourceFilter;
   const auto identities =
@@ -136,7 +149,8 @@ OfferRequest read_offer(const json& message) {
   for (const json& entry : get_field(message, "publications", Type::array)) {
     const webrtc::MediaSection& section = request.offer.get_section(read_text(entry, "mid"));
     const Publication publication{read_text(entry, "label"), section.formats.front().codec,
-                                  section.get_layer_count(), request.publications.size()};
+                                  section.get_layer_count(), request.publications.size(),
+                                  read_track_ids(entry)};
     if (!labels.insert(publication.label).second ||
         !request.publications.emplace(section.mid, publication).second) {
       throw SignalingError("invalid_message",

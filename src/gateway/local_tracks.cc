@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 namespace listcast::gateway {
 namespace {
 
@@ -10,8 +12,11 @@ constexpr Duration kSuspensionDelay = 1s;
 // For the signaling and the encoder's restart.
 constexpr Duration kResumptionTimeout = 1s;
 
-bool is_layer_of(const TrackConfig& config, const Publication& publication) {
-  return config.label == publication.label && config.codec == publication.codec->name &&
+bool is_layer_of(const TrackInfo& track, const Publication& publication) {
+  const TrackConfig& config = track.config;
+  // A record can be older than the publication, and so have another id for its label.
+  return publication.find_track_id(config.layer).value_or(track.track_id) == track.track_id &&
+         config.label == publication.label && config.codec == publication.codec->name &&
          config.layer < publication.layer_count &&
          (config.simulcast_group != 0) == (publication.layer_count > 1);
 }
@@ -21,7 +26,7 @@ uint8_t choose_simulcast_group(const std::vector<TrackInfo>& tracks,
   if (publication.layer_count == 1) return 0;
   std::set<uint8_t> used_groups;
   for (const TrackInfo& track : tracks) {
-    if (is_layer_of(track.config, publication)) return track.config.simulcast_group;
+    if (is_layer_of(track, publication)) return track.config.simulcast_group;
     used_groups.insert(track.config.simulcast_group);
   }
   uint8_t group = 1;
@@ -33,11 +38,19 @@ uint8_t choose_simulcast_group(const std::vector<TrackInfo>& tracks,
 
 void LocalTracks::check_publications(const Publications& publications) {
   size_t track_count = 0;
+  std::set<uint8_t> track_ids;
   for (const auto& [mid, publication] : publications) {
     track_count += publication.layer_count;
+    for (const uint8_t track_id : publication.track_ids | std::views::take(publication.layer_count))
+      track_ids.insert(track_id);
     if (publication.label.size() <= kMaxLabelBytes) continue;
     throw SignalingError("invalid_message", fmt::format("a label has {} bytes; the limit is {}",
                                                         publication.label.size(), kMaxLabelBytes));
+  }
+  if (!track_ids.empty() && track_ids.size() != track_count) {
+    throw SignalingError("invalid_message",
+                         fmt::format("the publications have {} layers, but {} distinct track_ids",
+                                     track_count, track_ids.size()));
   }
   if (track_count <= kMaxTracksPerMember) return;
   throw SignalingError("too_many_tracks",
@@ -67,11 +80,12 @@ void LocalTracks::update_tracks(TimePoint now, client::ClientCore& core) {
     layers_.push_back(
         previous != previous_layers.end()
             ? *previous
-            : Layer{mid, config.layer, track_id, config.kind == TrackKind::kVideo, now});
+            : Layer{mid, config.layer, track_id, config.kind == TrackKind::kVideo,
+                    classify_source(config.kind, config.label) == TrackSource::kMicrophone, now});
   };
   for (const TrackInfo& track : core.list_local_tracks()) {
     const auto owner = std::ranges::find_if(
-        publications, [&](const auto& entry) { return is_layer_of(track.config, entry.second); });
+        publications, [&](const auto& entry) { return is_layer_of(track, entry.second); });
     if (owner == publications.end()) {
       core.unpublish_track(now, track.track_id);
     } else {
@@ -87,7 +101,8 @@ void LocalTracks::update_tracks(TimePoint now, client::ClientCore& core) {
     for (size_t layer = 0; layer < publication.layer_count; ++layer) {
       config.layer = static_cast<uint8_t>(layer);
       if (find_track_id(mid, config.layer)) continue;
-      const PublishResult result = core.publish_track(now, config);
+      const PublishResult result =
+          core.publish_track_with_id(now, config, publication.find_track_id(layer));
       if (result.error == ErrorCode::kOk) add_layer(result.track_id, mid, config);
     }
   }

@@ -16,6 +16,7 @@ class LocalTracks {
     size_t index = 0;
     uint8_t track_id = 0;
     bool is_video = false;
+    bool is_microphone = false;
     // When a member last needed it, and whether the browser has since been asked to stop it.
     TimePoint demand_time;
     bool is_suspended = false;

@@ -11,8 +11,10 @@ void RemoteTracks::handle_track_event(TrackEvent event, const TrackInfo& info) {
   }
   tracks_.clear();
   for (const auto& [id, track] : infos_) {
-    tracks_.push_back({id.member_id, id.track_id, track.config.layer, track.is_muted,
-                       find_source(track), rtp::find_codec(track.config.codec)});
+    tracks_.push_back(
+        {id.member_id, id.track_id, track.config.layer, track.is_muted,
+         classify_source(track.config.kind, track.config.label) == TrackSource::kMicrophone,
+         find_source(track), rtp::find_codec(track.config.codec)});
   }
 }
 

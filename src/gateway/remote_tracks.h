@@ -15,6 +15,7 @@ class RemoteTracks {
     uint8_t track_id = 0;
     uint8_t layer = 0;
     bool is_muted = false;
+    bool is_microphone = false;
     webrtc::SourceId source;
     const rtp::Codec* codec = nullptr;
   };

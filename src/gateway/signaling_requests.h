@@ -69,6 +69,12 @@ struct Publication {
   size_t layer_count = 1;
   // In the offer's list. Earlier publications get lower track ids, which receivers prefer.
   size_t index = 0;
+  // By layer, if the browser chooses them.
+  std::vector<uint8_t> track_ids;
+
+  std::optional<uint8_t> find_track_id(size_t layer) const {
+    return layer < track_ids.size() ? std::optional(track_ids[layer]) : std::nullopt;
+  }
 };
 
 using Publications = std::map<std::string, Publication>;  // By mid

@@ -164,3 +164,20 @@ def test_fault_during_handover(call: Call, step: str, fault: str) -> None:
         cluster.wait_for_exit(old_gateway)
     cluster.start_all()
     call.wait_for_playback()
+
+
+def test_track_keeps_its_id_although_the_record_is_older(call: Call) -> None:
+    sender, receiver = call.members["chromium"].page, call.members["firefox"].page
+    camera_script = """const { tracks } = room.remoteParticipants.get("chromium");
+        const track = [...tracks.values()].find(({ source }) => source === "camera");"""
+    sender.run_script(
+        "room.session.adoptRecord = () => {}; room.localParticipant.unpublishTrack('camera')"
+    )
+    receiver.wait_for_script(f"{camera_script} return !track")
+    sender.run_script("room.localParticipant.publishTrack(localTracks[1])")
+    receiver.wait_for_script(f"{camera_script} return Boolean(window.cameraTrack = track)")
+    gateway = sender.run_script("return room.gateway")
+    call.meeting.cluster.stop_node(gateway, signal.SIGKILL)
+    call.wait_in_pages("return room.gateway !== values[0]", gateway)
+    call.wait_for_playback()
+    assert receiver.run_script(f"{camera_script} return track === cameraTrack")

@@ -9,6 +9,7 @@ import urllib.parse
 
 import pytest
 
+import chromium
 import listcast
 from dashboard_page import ARROW_DOWN, ARROW_RIGHT, ENTER, MONITOR, TAB, start_dashboard_browser
 from harness.local_cluster import Cluster, wait_until
@@ -150,6 +151,30 @@ def test_every_view_fits_the_screen(cluster, page, width):
         page.check_layout(selector[1:])
         assert page.list_texts("img") == []
     wait_until(lambda: all(" lost" in text for text in page.list_texts(".edge, .node.relay")))
+
+
+def test_call_fits_a_phone_whose_viewport_grows_with_its_content(cluster):
+    with chromium.start_browser() as browser:
+        browser.get(cluster.get_url(MONITOR, f"/#view=call&name={urllib.parse.quote(CALL)}"))
+        token = cluster.run_command("token", "admin").stdout.strip()
+        browser.execute_script("sessionStorage.setItem('token', arguments[0])", token)
+        for width, height in ((390, 844), (768, 1024), (1024, 768)):
+            metrics = {"width": width, "height": height, "deviceScaleFactor": 1, "mobile": True}
+            browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+            browser.refresh()
+            wait_until(lambda: "site-1-relay" in chromium.read_text(browser, ".tree"))
+            assert browser.execute_script("return document.documentElement.scrollWidth") == width
+
+
+def test_error_in_a_view_leaves_the_other_views_usable(cluster, page):
+    page.sign_in(cluster)
+    page.run_script("""const { fetch } = window;
+        window.fetch = (url, options) => String(url).includes("traces") ?
+            Promise.resolve(Response.json({})) : fetch(url, options);
+        location.hash = "view=call&name=broken";""")
+    page.wait_for_text("main", "This view has failed")
+    page.open_view("calls")
+    page.wait_for_text("#calls", CALL)
 
 
 def test_calls_are_listed_in_pages(cluster, page):

@@ -160,3 +160,67 @@ def test_firefox_leaves_when_it_navigates_away(meeting: Meeting, tmp_path: Path)
         meeting.join_call(ann, "ann")
         ann.open_url("about:blank")
         wait_until(lambda: count_members() == len(clients))
+
+
+def test_shortcut_works_with_caps_lock_and_other_layouts(meeting: Meeting) -> None:
+    ann = meeting.join_call(meeting.start_chromium(), "ann")
+    script = """const [key, code] = values;
+        dispatchEvent(new KeyboardEvent("keydown", { key, code, ctrlKey: true }))"""
+    for key, code, expected_buttons in (
+        ("D", "KeyD", ["Camera"]),
+        ("в", "KeyD", ["Mic", "Camera"]),
+        # Dvorak
+        ("e", "KeyD", ["Mic"]),
+        (".", "KeyE", ["Mic"]),
+    ):
+        ann.run_script(script, key, code)
+        assert list_pressed_buttons(ann) == expected_buttons, key
+
+
+def test_full_screen_has_a_way_out_and_leaving_clears_the_draft(meeting: Meeting) -> None:
+    ann = meeting.join_call(meeting.start_chromium(), "ann")
+    ann.set_input("#chat-text", "draft")
+    ann.click_button(".pin")
+    button = ann.browser.find_element("css selector", ".fullscreen")
+    button.click()
+    ann.wait_for_script("return document.fullscreenElement !== null")
+    # As when somebody starts to share a screen.
+    ann.click_button(".pin")
+    assert button.is_displayed()
+    ann.click_button("#leave")
+    ann.wait_for_script("return document.fullscreenElement === null")
+    assert ann.run_script("return document.querySelector('#chat-text').value") == ""
+
+
+def test_remaining_screen_is_enlarged_and_names_fit_one_line(meeting: Meeting) -> None:
+    ann = meeting.join_call(meeting.start_chromium(), "ann")
+    for identity, name, shown_name in (("bob", "\u200b", "bob"), ("cat", "A\nB", "A B")):
+        ann.run_script(
+            """const other = (window.other = new room.constructor());
+            const stream = await navigator.mediaDevices.getUserMedia({ video: true });
+            other.localParticipant.publishTrack(stream.getTracks()[0], { source: "screen" });
+            await other.connect(location.origin, values[0]);""",
+            meeting.create_token(identity, f"--name={name}"),
+        )
+        ann.wait_for_text(".enlarged .caption", f"Screen of {shown_name}")
+    ann.run_script("other.localParticipant.unpublishTrack('screen')")
+    ann.wait_for_text(".enlarged .caption", "Screen of bob")
+
+
+def test_lobby_shows_a_lost_or_denied_device_as_off(meeting: Meeting) -> None:
+    count_script = "return document.querySelectorAll('#lobby [aria-pressed=true]').length"
+    meeting.open_lobby(ann := meeting.start_chromium(), "ann")
+    ann.wait_for_script("return !document.querySelector('#preview').hidden")
+    ann.run_script(
+        """const [track] = document.querySelector("#preview").srcObject.getTracks();
+        track.dispatchEvent(new Event("ended"));"""
+    )
+    assert "disconnected" in ann.read_text("#notice .camera")
+    assert ann.run_script(count_script) == 1
+    ann.click_button("#preview-camera")
+    ann.wait_for_script("return !document.querySelector('#preview').hidden")
+    assert (ann.run_script(count_script), ann.read_text("#notice")) == (2, "")
+
+    meeting.open_lobby(bob := meeting.start_chromium(allows_devices=False), "bob")
+    bob.wait_for_text("#notice .camera", "denied")
+    assert bob.run_script(count_script) == 0

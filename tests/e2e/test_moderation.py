@@ -133,8 +133,24 @@ def test_page_is_muted_and_unmuted(call):
     call.pat.wait_for_script("return room.localParticipant.mutedSources.includes('microphone')")
     call.ann.wait_for_script("return !room.remoteParticipants.get('pat').isMicrophoneEnabled")
     set_microphone_muted(call, "pat", False)
+    call.pat.click_button("#microphone")
     call.ann.wait_for_script("return room.remoteParticipants.get('pat').isMicrophoneEnabled")
     call.ann.wait_for_media("pat", "audio")
+
+
+def test_lifted_mute_turns_on_no_device_of_a_livekit_client(call):
+    count_script = """const { isMicrophoneEnabled, isCameraEnabled } = room.localParticipant;
+        return isMicrophoneEnabled + isCameraEnabled === values[0]"""
+    call.ann.wait_for_script(count_script, 2)
+    call.cluster.run_command("call", "mute", "standup", "ann", "--sources=microphone,camera")
+    call.ann.wait_for_script(count_script, 0)
+    call.cluster.run_command("call", "unmute", "standup", "ann", "--sources=microphone,camera")
+    call.pat.wait_for_script("return room.remoteParticipants.get('ann').mutedSources.length === 0")
+    time.sleep(1)
+    assert call.ann.run_script(count_script, 0)
+    assert call.pat.run_script(
+        "return [...room.remoteParticipants.get('ann').tracks.values()].every((t) => t.isMuted)"
+    )
 
 
 def test_lost_grant_unpublishes_and_removal_disconnects(call):

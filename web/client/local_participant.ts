@@ -5,7 +5,7 @@ import type { CaptureFunction } from "./device_capture.js";
 import { LocalTrackPublication } from "./local_track.js";
 import type { LocalTrackHost, PublishOptions } from "./local_track.js";
 import { supportsVideoCodec } from "./media_connection.js";
-import { checkText, EMPTY_PROFILE, LIMITS, ListcastError } from "./protocol.js";
+import { checkText, classifySource, EMPTY_PROFILE, LIMITS, ListcastError } from "./protocol.js";
 import type { Grants, MutedSource, Profile, QualityReport } from "./protocol.js";
 
 /** @internal */
@@ -30,9 +30,12 @@ const SCREEN_CAPTURE_OPTIONS = {
   },
 };
 
-interface PendingCapture {
-  /** Of the new track. The previous one keeps its state if the capture fails. */
-  isMuted: boolean;
+type MuteState = Pick<LocalTrackPublication, "isMuted" | "isMutedByBackend">;
+
+/** Also applies `state` to the track. */
+function setMuteState(publication: LocalTrackPublication, { isMuted, isMutedByBackend }: MuteState): void {
+  Object.assign(publication, { isMuted, isMutedByBackend });
+  publication.track.enabled = !isMuted;
 }
 
 export class LocalParticipant {
@@ -40,7 +43,10 @@ export class LocalParticipant {
   memberId = 0;
   quality?: QualityReport;
   profile = EMPTY_PROFILE;
-  /** Nobody receives these, because the backend has muted them or the grants exclude them. */
+  /**
+   * Nobody receives these, because the backend has muted them or the grants exclude them. Their
+   * publications are muted, and stay so until the application unmutes them after the restriction.
+   */
   mutedSources: MutedSource[] = [];
   /** What the token or the backend allows. */
   grants: Grants = { publish: true, subscribe: true };
@@ -48,8 +54,9 @@ export class LocalParticipant {
   readonly trackPublications = new Map<string, LocalTrackPublication>();
   private sharedMetadata = "";
   private readonly devices = new DeviceCapture();
-  // By source. Any later request for the source cancels the capture.
-  private readonly pendingCaptures = new Map<string, PendingCapture>();
+  // By source. Any later request for the source cancels the capture. The state is that of the new
+  // track; the previous one keeps its own if the capture fails.
+  private readonly pendingCaptures = new Map<string, MuteState>();
 
   /** @internal */
   private readonly host: LocalParticipantHost;
@@ -96,6 +103,7 @@ export class LocalParticipant {
     }
     this.removePublication(publication.source, track);
     this.trackPublications.set(publication.source, publication);
+    this.applyMutedSources();
     this.unpublishAtEnd(publication);
     this.host.handlePublicationChange(publication, true);
     return publication;
@@ -119,12 +127,10 @@ export class LocalParticipant {
 
   setMuted(source: string, isMuted: boolean): void {
     const capture = this.pendingCaptures.get(source);
-    if (capture) capture.isMuted = isMuted;
+    if (capture) Object.assign(capture, { isMuted, isMutedByBackend: false });
     const publication = this.trackPublications.get(source);
-    if (!publication) return;
-    publication.isMuted = isMuted;
-    publication.track.enabled = !isMuted;
-    this.host.handleStateChange();
+    if (publication) setMuteState(publication, { isMuted, isMutedByBackend: false });
+    this.applyMutedSources();
   }
 
   /**
@@ -195,6 +201,23 @@ export class LocalParticipant {
     return this.host.sendData(payload, options);
   }
 
+  /**
+   * Mutes what `mutedSources` covers, so that the end of a restriction turns on no device.
+   * @internal
+   */
+  applyMutedSources(): void {
+    const backendMute = { isMuted: true, isMutedByBackend: true };
+    const mutedSources: string[] = this.mutedSources;
+    for (const [source, capture] of this.pendingCaptures) {
+      if (!capture.isMuted && mutedSources.includes(source)) Object.assign(capture, backendMute);
+    }
+    for (const publication of this.trackPublications.values()) {
+      const source = classifySource(publication.track.kind, publication.source);
+      if (!publication.isMuted && mutedSources.includes(source)) setMuteState(publication, backendMute);
+    }
+    this.host.handleStateChange();
+  }
+
   /** @internal */
   stopPublishing(): void {
     this.pendingCaptures.clear();
@@ -215,12 +238,16 @@ export class LocalParticipant {
     });
   }
 
+  private isMutedByApplication(source: string): boolean {
+    const state = this.pendingCaptures.get(source) ?? this.trackPublications.get(source);
+    return state !== undefined && state.isMuted && !state.isMutedByBackend;
+  }
+
   private async captureSource(
     source: string,
     constraints: MediaTrackConstraints | undefined,
     captureStream: CaptureFunction,
-    isMuted = (this.pendingCaptures.get(source) ?? this.trackPublications.get(source))?.isMuted ??
-      false,
+    isMuted = this.isMutedByApplication(source),
   ): Promise<void> {
     this.checkPublishGrant();
     const previousTrack = this.trackPublications.get(source)?.track;
@@ -232,8 +259,9 @@ export class LocalParticipant {
       : previousTrack && (isLive || isOpening);
     if (isCurrent) return this.setMuted(source, isMuted);
 
-    const capture = { isMuted };
+    const capture = { isMuted, isMutedByBackend: false };
     this.pendingCaptures.set(source, capture);
+    this.applyMutedSources();
     const isCancelled = (): boolean => this.pendingCaptures.get(source) !== capture;
     try {
       const track = await this.devices.openSuccessor(
@@ -243,7 +271,7 @@ export class LocalParticipant {
         isCancelled,
       );
       if (track && isCancelled()) track.stop();
-      else if (track) this.adoptTrack(source, track, capture.isMuted);
+      else if (track) this.adoptTrack(source, track, capture);
     } catch (error) {
       if (!isCancelled()) await this.restoreSource(source, captureStream, isCancelled);
       throw error;
@@ -262,17 +290,17 @@ export class LocalParticipant {
     if (!publication || publication.track.readyState === "live") return;
     const track = await this.devices.reopenTrack(captureStream, publication.track);
     if (isCancelled()) track?.stop();
-    else if (track) this.adoptTrack(source, track, publication.isMuted);
+    else if (track) this.adoptTrack(source, track, publication);
     else this.unpublishTrack(source);
   }
 
-  private adoptTrack(source: string, track: MediaStreamTrack, isMuted: boolean): void {
+  private adoptTrack(source: string, track: MediaStreamTrack, state: MuteState): void {
     const publication = this.trackPublications.get(source);
-    track.enabled = !isMuted;
+    track.enabled = !state.isMuted;
     if (!publication?.canReplaceTrack(track)) {
       const { simulcast, videoCodec, maxBitrate } = publication ?? {};
       try {
-        this.publishTrack(track, { source, simulcast, videoCodec, maxBitrate });
+        setMuteState(this.publishTrack(track, { source, simulcast, videoCodec, maxBitrate }), state);
       } finally {
         if (this.trackPublications.get(source)?.track !== track) track.stop();
       }
@@ -280,7 +308,7 @@ export class LocalParticipant {
     }
     if (this.devices.ownsTrack(publication.track)) publication.track.stop();
     publication.track = track;
-    publication.isMuted = isMuted;
+    setMuteState(publication, state);
     this.unpublishAtEnd(publication);
     this.host.handleTrackReplacement(publication);
   }

@@ -47,6 +47,11 @@ export class LocalTrackPublication {
   readonly videoCodec: "vp8" | "h264";
   readonly stereo: boolean;
   isMuted: boolean;
+  /**
+   * Whether the backend, and not the application, has set `isMuted`.
+   * @internal
+   */
+  isMutedByBackend = false;
   /** @internal */
   readonly layerCount: number;
   private bitrateLimit?: number;

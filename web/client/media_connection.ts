@@ -4,6 +4,7 @@ import type { LocalTrackPublication } from "./local_track.js";
 import { LIMITS } from "./protocol.js";
 import type { BrowserMessage } from "./protocol.js";
 import type { RemoteTrack } from "./remote_participant.js";
+import type { TrackIdAllocator } from "./track_ids.js";
 
 // In one tick, speech has about 400 bytes or more, and a muted or silent microphone at most 35.
 const MIN_MEDIA_SAMPLE_BYTES = 100;
@@ -33,6 +34,7 @@ export interface MediaOptions {
 
 export interface MediaConnectionHost {
   options: MediaOptions;
+  readonly trackIdAllocator: TrackIdAllocator;
   listPublications(): LocalTrackPublication[];
   /** Returns at most MAX_RECEIVERS_PER_KIND of each kind. */
   listRemoteTracks(): RemoteTrack[];
@@ -121,6 +123,7 @@ export class MediaConnection {
   // The layers that some member receives. All are sent without an entry.
   private readonly neededLayers = new WeakMap<LocalTrackPublication, boolean[] | undefined>();
   private readonly idleDetectors = new WeakMap<RTCRtpSender, IdleSourceDetector>();
+  private trackIds = new Map<LocalTrackPublication, number[]>();
   private stoppedTransceiverCount = 0;
   private hasNewReceivers = false;
   // Since the last offer. Their sections are free for other tracks only after the next one's answer.
@@ -152,6 +155,7 @@ export class MediaConnection {
   updateTransceivers(): boolean {
     const { host, senders, receivers } = this;
     const publications = host.listPublications();
+    this.trackIds = host.trackIdAllocator.assignIds(publications);
     const tracks = host.listRemoteTracks();
     const stoppedPublications = stopOthers(senders, publications);
     let isChanged = stoppedPublications.length > 0;
@@ -220,7 +224,11 @@ export class MediaConnection {
       sdp: splitSections(this.peerConnection.localDescription?.sdp ?? "")
         .map(declareStereo)
         .join(""),
-      publications: [...this.senders].map(([{ source }, { mid }]) => ({ mid, label: source })),
+      publications: [...this.senders].map(([publication, { mid }]) => ({
+        mid,
+        label: publication.source,
+        track_ids: this.trackIds.get(publication),
+      })),
       subscriptions: [
         ...this.silentReceivers.map(({ mid }, index) => ({
           mid,

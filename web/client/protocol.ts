@@ -33,6 +33,11 @@ export interface Profile {
 /** What the backend mutes. A label that starts with `screen` makes a track one of the last two. */
 export type MutedSource = "microphone" | "camera" | "screen" | "screen_audio";
 
+export function classifySource(kind: string, label: string): MutedSource {
+  if (label.startsWith("screen")) return kind === "video" ? "screen" : "screen_audio";
+  return kind === "video" ? "camera" : "microphone";
+}
+
 /** The gateway omits what is empty. */
 export interface RoomState {
   profile?: Profile;
@@ -178,7 +183,7 @@ export type BrowserMessage =
   | {
       type: "offer";
       sdp: string;
-      publications: { mid: string | null; label: string }[];
+      publications: { mid: string | null; label: string; track_ids?: number[] }[];
       subscriptions: {
         mid: string | null;
         member_id: number;

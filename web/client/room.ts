@@ -26,6 +26,7 @@ import type {
 } from "./protocol.js";
 import { RemoteParticipant, RemoteTrack } from "./remote_participant.js";
 import { TokenRefreshes } from "./token_refreshes.js";
+import { TrackIdAllocator } from "./track_ids.js";
 
 // Of the promise of `disconnect`. The leave itself is retried until it is saved.
 const DISCONNECT_TIMEOUT_MS = 90_000;
@@ -153,6 +154,7 @@ export class Room extends Emitter<RoomEvents> {
     if (urls.length === 0) throw new TypeError("url is an empty list");
     this.session = new GatewaySession(urls, token, {
       options: this.options,
+      trackIdAllocator: new TrackIdAllocator(),
       listPublications: () => [...this.localParticipant.trackPublications.values()],
       listRemoteTracks: () => selectTracks([...this.remoteParticipants.values()]),
       describeState: () => this.describeState(),
@@ -421,6 +423,7 @@ export class Room extends Emitter<RoomEvents> {
     }
     if (mutedSources.join() !== participant.mutedSources.join()) {
       participant.mutedSources = mutedSources;
+      if (participant === this.localParticipant) participant.applyMutedSources();
       this.emit("mutedSourcesChanged", mutedSources, participant);
     }
   }

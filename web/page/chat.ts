@@ -73,10 +73,14 @@ export function bindChat(room: Room): void {
     .on("dataReceived", (message) => addLiveKitMessage(room, message))
     .on("disconnected", () => {
       messages.replaceChildren();
+      input.value = "";
       followsEnd = true;
       getElement("show-chat").classList.remove("unread");
     })
-    .on("grantsChanged", ({ publish, publish_data }) => (input.disabled = !(publish_data ?? publish)));
+    .on("grantsChanged", ({ publish, publish_data: canWrite = publish }) => {
+      input.disabled = getElement<HTMLButtonElement>("send").disabled = !canWrite;
+      if (canWrite && room.state !== "disconnected") showNotice("chat", "");
+    });
   getElement("chat-form").onsubmit = (event) => {
     event.preventDefault();
     showNotice("chat", "");

@@ -37,10 +37,14 @@ export function isDeviceEnabled(source: DeviceSource): boolean {
   return isEnabled[source];
 }
 
+export function showDeviceState(source: DeviceSource, isOn: boolean): void {
+  getElement(`preview-${source}`).setAttribute("aria-pressed", String(isOn));
+}
+
 export function setDeviceEnabled(source: DeviceSource, value: boolean): void {
   isEnabled[source] = value;
   saveSetting("tab", source, value ? "on" : "off");
-  getElement(`preview-${source}`).setAttribute("aria-pressed", String(value));
+  showDeviceState(source, value);
   updateSelector(source);
 }
 
@@ -91,8 +95,9 @@ export function bindDevices(handleChange: (source: DeviceSource) => void): void 
       if (isOff || isInLobby(selector)) setDeviceEnabled(source, !isOff);
       handleChange(source);
     };
-    getElement(`preview-${source}`).onclick = () => {
-      setDeviceEnabled(source, !isEnabled[source]);
+    const button = getElement(`preview-${source}`);
+    button.onclick = () => {
+      setDeviceEnabled(source, button.getAttribute("aria-pressed") !== "true");
       handleChange(source);
     };
   }

@@ -6,6 +6,7 @@ import type {
   RemoteTrack,
   Room,
 } from "../client/index.js";
+import { classifySource } from "../client/protocol.js";
 import { createElement, getElement } from "./elements.js";
 import { arrangeEnlargedTile, arrangeEqualTiles } from "./layout.js";
 import { getParticipantName } from "./names.js";
@@ -39,7 +40,7 @@ const grid = getElement("grid");
 function describeParticipant(participant: RemoteParticipant, canSubscribe: boolean): TileState {
   const { tracks, isSubscribed, quality } = participant;
   const unmutedTracks = [...tracks.values()].filter(({ isMuted }) => !isMuted);
-  const isAudible = unmutedTracks.some(({ kind }) => kind === "audio");
+  const isAudible = unmutedTracks.some(({ kind, source }) => classifySource(kind, source) === "microphone");
   const stalledKind = unmutedTracks.find(({ isStalled }) => isStalled)?.kind;
   return {
     name: getParticipantName(participant),
@@ -86,9 +87,7 @@ export function bindGrid(room: Room): () => void {
     );
   };
   const updateTiles = (): void => {
-    const isAudible =
-      local.trackPublications.get("microphone")?.isMuted === false &&
-      !local.mutedSources.includes("microphone");
+    const isAudible = local.trackPublications.get("microphone")?.isMuted === false;
     const name = getParticipantName(local);
     localTile.showState({ name, labels: isAudible ? ["you"] : ["you", "muted"] });
     for (const [participant, tile] of tiles)
@@ -96,12 +95,11 @@ export function bindGrid(room: Room): () => void {
     for (const [track, { player, owner, screen }] of players) {
       const warning = owner.quality?.quality === "lost" ? "No signal" : "";
       screen?.showState({ name: `Screen of ${getParticipantName(owner)}`, warning });
-      const isWithheld =
-        "tracks" in owner
-          ? !owner.isSubscribed
-          : owner.mutedSources.some((source) => source === track.source);
+      const isWithheld = "tracks" in owner && !owner.isSubscribed;
       (screen?.element ?? player).hidden = track.isMuted || isWithheld;
     }
+    // A hidden tile would stay in full screen, and take all clicks.
+    if (document.fullscreenElement?.closest("[hidden]")) void document.exitFullscreen();
     grid.classList.toggle("stale", room.state === "reconnecting");
     updateLayout();
   };
@@ -123,6 +121,8 @@ export function bindGrid(room: Room): () => void {
     const entry = players.get(track);
     (entry?.screen?.element ?? entry?.player)?.remove();
     players.delete(track);
+    if (entry?.screen && entry.screen === enlargedTile)
+      enlargedTile = [...players.values()].filter(({ screen, owner }) => screen && owner !== local).pop()?.screen;
   };
   const showLocalTrack = (publication: LocalTrackPublication): void => {
     if (publication.track.kind !== "video") return;

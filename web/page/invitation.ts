@@ -22,10 +22,10 @@ let issuesTokens = false;
 let gateways: Gateway[] = [];
 
 export function getDisplayName(identity: string): string {
-  return (issuesTokens ? identity.replace(IDENTITY_SUFFIX, "") : identity).replace(
-    DIRECTION_CONTROLS,
-    "",
-  );
+  return (issuesTokens ? identity.replace(IDENTITY_SUFFIX, "") : identity)
+    .replace(DIRECTION_CONTROLS, "")
+    .replace(/[\p{Cc}\u2028\u2029]+/gu, " ")
+    .trim();
 }
 
 /** The page's own gateway comes first. A secure page cannot use the others without TLS. */

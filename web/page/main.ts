@@ -8,14 +8,15 @@ import { createElement, getElement } from "./elements.js";
 import { bindGrid } from "./grid.js";
 import * as invitation from "./invitation.js";
 import { bindLevelMeter } from "./level_meter.js";
-import { hasNotice, showCallError, showDeviceError, showNotice } from "./notices.js";
+import { hasNotice, showCallError, showDeviceError, showDisconnection, showNotice } from "./notices.js";
 import { bindPanels } from "./panels.js";
 import { findPreviewTrack, startPreview, stopPreview, watchPermission } from "./preview.js";
+import { showRestrictions } from "./restrictions.js";
 import { bindSpeaker } from "./speaker.js";
 
 const LOBBY_RETRY_INTERVAL_MS = 1000;
 const SLOW_JOIN_MS = 3000;
-const SHORTCUT_BUTTON_IDS: Partial<Record<string, string>> = { d: "microphone", e: "camera" };
+const SHORTCUT_BUTTON_IDS: Partial<Record<string, string>> = { D: "microphone", E: "camera" };
 const SOURCES = [...devices.DEVICE_SOURCES, "screen"] as const;
 type Source = (typeof SOURCES)[number];
 
@@ -29,6 +30,10 @@ const pendingRequests = new Map<Source, { isEnabled: boolean }>();
 // The selections that the published tracks come from.
 const publishedDeviceIds = { camera: "", microphone: "" };
 
+function isSourceAllowed(source: Source): boolean {
+  return local.grants.publish && !local.mutedSources.includes(source);
+}
+
 /** Whether the source is sent, or is about to be. */
 function isSourceEnabled(source: Source): boolean {
   const isSent = local.trackPublications.get(source)?.isMuted === false;
@@ -39,7 +44,7 @@ function isSourceEnabled(source: Source): boolean {
 function updateControl(source: Source): void {
   const button = getElement<HTMLButtonElement>(source);
   button.setAttribute("aria-pressed", String(isSourceEnabled(source)));
-  button.disabled = !local.grants.publish;
+  button.disabled = !isSourceAllowed(source);
   if (source !== "screen") devices.setDeviceEnabled(source, isSourceEnabled(source));
   updateTiles();
 }
@@ -79,15 +84,15 @@ async function setSourceEnabled(source: Source, isEnabled: boolean): Promise<voi
 }
 
 function watchDevice({ source, track }: LocalTrackPublication): void {
+  // It may have opened after the backend's mute.
+  SOURCES.filter((known) => source.startsWith(known)).forEach(releaseDevice);
   if (source !== "camera" && source !== "microphone") return;
-  track.addEventListener("ended", () =>
-    showNotice(source, `The ${source} is off: it was disconnected, or its permission has ended.`),
-  );
+  track.addEventListener("ended", () => showDisconnection(source));
 }
 
 function applyDeviceSelection(source: devices.DeviceSource): void {
   if (getElement("meeting").hidden) void startPreview(source);
-  else void setSourceEnabled(source, local.grants.publish && devices.isDeviceEnabled(source));
+  else void setSourceEnabled(source, isSourceAllowed(source) && devices.isDeviceEnabled(source));
 }
 
 function showMeeting(isInCall: boolean): void {
@@ -131,15 +136,31 @@ function returnToLobby(reason: unknown): void {
     resetControls();
     (["connection", "audio", "host", "mute", ...SOURCES] as const).forEach((topic) => showNotice(topic, ""));
     showMeeting(false);
+    updateTiles();
   }
   showCallError(reason);
 }
 
-function describeGrants(canPublish: boolean, canSubscribe: boolean): string {
-  if (canPublish && canSubscribe) return "";
-  if (canSubscribe) return "Your invitation lets you watch and listen, but not speak or write.";
-  if (canPublish) return "Your invitation lets you speak and write, but not watch or listen.";
-  return "Your invitation lets you see only who is in the call.";
+/** The room has muted the sources. Their publications stay, since a backend may lift a mute by its track. */
+function applyRestrictions(): void {
+  for (const source of SOURCES) {
+    getElement<HTMLButtonElement>(source).disabled = !isSourceAllowed(source);
+    // The selectors keep the user's choice of the others, which a join is about to apply.
+    if (isSourceAllowed(source)) continue;
+    pendingRequests.delete(source);
+    releaseDevice(source);
+    updateControl(source);
+  }
+  showRestrictions(room);
+}
+
+/** A muted microphone stays open, as after its button. */
+function releaseDevice(source: Source): void {
+  if (source === "microphone" || isSourceEnabled(source)) return;
+  local.trackPublications.get(source)?.track.stop();
+  if (source !== "screen") return;
+  local.setMuted("screen_audio", true);
+  local.trackPublications.get("screen_audio")?.track.stop();
 }
 
 async function copyInvitation(): Promise<void> {
@@ -159,10 +180,12 @@ function handlePermission(source: devices.DeviceSource): void {
 }
 
 function handleShortcut(event: KeyboardEvent): void {
-  const id = SHORTCUT_BUTTON_IDS[event.key];
+  // A layout without Latin letters has its shortcuts at the positions of the US layout.
+  const letter = /^[ -~]$/.test(event.key) ? event.key.toUpperCase() : event.code.replace("Key", "");
+  const id = SHORTCUT_BUTTON_IDS[letter];
   // On a Mac, Control with these keys edits text.
   const hasModifier = navigator.userAgent.includes("Mac") ? event.metaKey : event.ctrlKey;
-  if (!id || !hasModifier || event.altKey || getElement("meeting").hidden) return;
+  if (!id || !hasModifier || event.altKey || event.shiftKey || getElement("meeting").hidden) return;
   event.preventDefault();
   if (!event.repeat) getElement(id).click();
 }
@@ -210,16 +233,9 @@ room
   })
   .on("localTrackPublished", watchDevice)
   .on("localTrackReplaced", watchDevice)
-  .on("grantsChanged", ({ publish, subscribe }) => {
-    // With the grant, the selectors keep the user's choice, which a join is about to apply.
-    if (!publish) resetControls();
-    for (const source of SOURCES) getElement<HTMLButtonElement>(source).disabled = !publish;
-    showNotice("grants", describeGrants(publish, subscribe));
-  })
-  .on("mutedSourcesChanged", (sources, participant) => {
-    if (participant !== local) return;
-    const names = sources.map((source) => source.replace("_", " ")).join(", ");
-    showNotice("mute", names && `The call's host has muted your ${names}.`);
+  .on("grantsChanged", applyRestrictions)
+  .on("mutedSourcesChanged", (_, participant) => {
+    if (participant === local) applyRestrictions();
   })
   .on("dataReceived", ({ identity, topic, payload }) => {
     // Only the backend has no identity.

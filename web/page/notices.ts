@@ -31,7 +31,7 @@ const CALL_ERRORS: Partial<Record<string, string>> = {
   offline: "This device is offline. Check its connection and try again.",
   outcome_unknown:
     "The service did not confirm the join. The others may briefly see you in the call. Try again.",
-  permission_denied: "This invitation does not allow that.",
+  permission_denied: "You are not allowed to do that in this call.",
   removed: "You were removed from the call, or it has ended.",
   replaced: "You joined this call in another tab or on another device.",
   token_expired: "This invitation has expired. Ask for a new one.",
@@ -79,6 +79,10 @@ export function showCallError(error: unknown, topic: Topic = "call"): void {
   const text = CALL_ERRORS[code === "unreachable" && !navigator.onLine ? "offline" : code];
   if (text === undefined) console.error(error);
   showNotice(topic, text ?? "Something went wrong. Try again.");
+}
+
+export function showDisconnection(source: "camera" | "microphone", button?: HTMLElement): void {
+  showNotice(source, `The ${source} is off: it was disconnected, or its permission has ended.`, button);
 }
 
 export function showDeviceError(

@@ -2,7 +2,7 @@
 import * as devices from "./devices.js";
 import type { DeviceSource } from "./devices.js";
 import { createElement, getElement } from "./elements.js";
-import { showDeviceError, showNotice } from "./notices.js";
+import { showDeviceError, showDisconnection, showNotice } from "./notices.js";
 
 const video = getElement<HTMLVideoElement>("preview");
 // The newest request of each source, with its track once that is open.
@@ -24,11 +24,21 @@ export function stopPreview(source: DeviceSource): void {
   if (source === "camera") showCamera();
 }
 
+/** Shows the source as off, and returns the button that tries again. A join tries again too. */
+function failPreview(source: DeviceSource): HTMLElement {
+  stopPreview(source);
+  devices.showDeviceState(source, false);
+  const button = createElement("button", "Try again");
+  button.onclick = () => startPreview(source);
+  return button;
+}
+
 /** Opens the selected device, unless the source is off. */
 export async function startPreview(source: DeviceSource): Promise<void> {
   stopPreview(source);
   showNotice(source, "");
   if (!devices.isDeviceEnabled(source)) return;
+  devices.showDeviceState(source, true);
   const request: { track?: MediaStreamTrack } = {};
   requests.set(source, request);
   const deviceId = devices.getDeviceId(source);
@@ -37,14 +47,13 @@ export async function startPreview(source: DeviceSource): Promise<void> {
     [request.track] = (await navigator.mediaDevices.getUserMedia(constraints)).getTracks();
     await devices.listDevices();
   } catch (error) {
-    const button = createElement("button", "Try again");
-    button.onclick = () => startPreview(source);
-    if (requests.get(source) === request) showDeviceError(source, error, button);
+    if (requests.get(source) === request) showDeviceError(source, error, failPreview(source));
     return;
   }
   if (requests.get(source) !== request) return request.track?.stop();
   // The list has revealed the device of an earlier visit.
   if (deviceId !== devices.getDeviceId(source)) return startPreview(source);
+  request.track?.addEventListener("ended", () => showDisconnection(source, failPreview(source)));
   if (source === "camera") showCamera();
 }
 

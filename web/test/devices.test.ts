@@ -3,6 +3,7 @@ import { deepEqual, throws } from "node:assert/strict";
 import { test } from "node:test";
 import { Room } from "../client/index.js";
 import type { LocalParticipant } from "../client/index.js";
+import type { MutedSource } from "../client/protocol.js";
 import { createTrack } from "./fake_browser.js";
 import { FakeService } from "./fake_service.js";
 
@@ -11,10 +12,12 @@ type SecondDevicePolicy = "opens" | "refuses" | "ends";
 
 class FakeDevices {
   readonly workingIds = new Set(["first", "second"]);
+  permission = Promise.resolve();
   private readonly tracks: MediaStreamTrack[] = [];
 
+  readonly service = new FakeService(1);
+
   constructor(private readonly policy: SecondDevicePolicy) {
-    new FakeService(1);
     Object.assign(navigator, { mediaDevices: this });
   }
 
@@ -23,7 +26,7 @@ class FakeDevices {
   }
 
   async getUserMedia({ audio, video }: Record<string, { deviceId?: string }>): Promise<object> {
-    await Promise.resolve();
+    await this.permission;
     const deviceId = (audio ?? video)?.deviceId ?? "first";
     for (const track of this.policy === "ends" ? this.listOpenTracks() : []) {
       track.stop();
@@ -106,6 +109,40 @@ for (const policy of ["opens", "refuses", "ends"] as const) {
     const failure = getErrorName(local.setCameraEnabled(true, { deviceId: "broken" }));
     await Promise.all([failure, local.setCameraEnabled(false)]);
     deepEqual([describeSource(local, "camera"), devices.listOpenIds()], [[], []]);
+  });
+}
+
+async function setMutedSources({ service }: FakeDevices, sources: MutedSource[]): Promise<void> {
+  const roster = { roster_version: 1, participants: [], muted_sources: sources };
+  service.getGateway("a0").sendMessage({ type: "participants", ...roster });
+  await service.clock.runFor(100);
+}
+
+for (const moment of ["before", "during", "across"]) {
+  test(`lifting a mute unmutes no device that has opened ${moment} it`, async () => {
+    const devices = new FakeDevices("opens");
+    const { service } = devices;
+    await service.connectRoom();
+    const local = service.room.localParticipant;
+    const enableDevices = (): Promise<unknown> =>
+      Promise.all([local.setMicrophoneEnabled(true), local.setCameraEnabled(true)]);
+    const describeDevices = (): unknown[] => [describeSource(local), describeSource(local, "camera")];
+    let allowDevices = (): void => undefined;
+    if (moment === "across") devices.permission = new Promise((resolve) => (allowDevices = resolve));
+    if (moment !== "during") void enableDevices();
+    await service.clock.runFor(100);
+    await setMutedSources(devices, ["microphone", "camera"]);
+    if (moment === "during") await enableDevices();
+    local.publishTrack(createTrack("audio"), { source: "guitar" });
+    local.setMuted("guitar", false);
+    local.publishTrack(createTrack("audio"), { source: "screen_audio" });
+    await setMutedSources(devices, []);
+    allowDevices();
+    await service.clock.runFor(100);
+    deepEqual(describeDevices(), Array(2).fill(["first", "live", true, false]));
+    deepEqual(service.listMessages("state").pop()?.muted_labels.sort(), ["camera", "guitar", "microphone"]);
+    await enableDevices();
+    deepEqual(describeDevices(), Array(2).fill(["first", "live", false, true]));
   });
 }
 

@@ -155,6 +155,8 @@ export function installBrowser(findPeer: (url: string) => SocketPeer): EventTarg
         if (link === "up") setTimeout(resolve, LATENCY_MS);
         if (link === "closed") setTimeout(reject, LATENCY_MS);
       }),
+    document: { createElement: () => ({}) },
+    MediaStream: Array,
     RTCRtpReceiver: { getCapabilities: () => ({ codecs: [{ mimeType: "video/VP8" }] }) },
     WebSocket: class extends FakeSocket {
       constructor(url: string) {

@@ -128,3 +128,20 @@ test("unpublishTrack stops a track while an offer is pending on a stalled WebSoc
   await service.clock.runFor(SAMPLE_INTERVAL_MS);
   deepEqual(FakePeerConnection.listDestinations(track).length, 0);
 });
+
+test("every gateway is offered the same track ids, and a released id is the last to be reused", async () => {
+  const service = new FakeService(3);
+  const { localParticipant } = service.room;
+  await service.connectRoom();
+  for (const source of ["screen", "camera", "screen", "camera", "camera"]) {
+    localParticipant.unpublishTrack(source === "screen" ? "camera" : "screen");
+    localParticipant.publishTrack(createTrack("video"), { source });
+    await service.clock.runFor(SAMPLE_INTERVAL_MS);
+  }
+  await service.moveRoom();
+  await service.clock.runFor(MAX_RECOVERY_MS);
+  const offers = service.gateways.map(({ receivedMessages }) =>
+    receivedMessages.flatMap((message) => (message.type === "offer" ? [message] : [])).pop(),
+  );
+  deepEqual(offers.map((offer) => offer?.publications[0]?.track_ids), [[3], [3], [3]]);
+});

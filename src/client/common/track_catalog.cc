@@ -4,9 +4,10 @@
 
 namespace listcast::client {
 
-PublishResult TrackCatalog::publish_track(TrackConfig config) {
+PublishResult TrackCatalog::publish_track(TrackConfig config, std::optional<uint8_t> track_id) {
   const bool is_layer = config.simulcast_group != 0;
-  if (config.codec.size() > kMaxTrackLabelBytes || config.label.size() > kMaxTrackLabelBytes ||
+  if (track_id.value_or(0) >= kMaxTracksPerMember || config.codec.size() > kMaxTrackLabelBytes ||
+      config.label.size() > kMaxTrackLabelBytes ||
       (config.kind != TrackKind::kVideo && (config.kind != TrackKind::kAudio || is_layer))) {
     return {ErrorCode::kInvalidArgument};
   }
@@ -23,10 +24,13 @@ PublishResult TrackCatalog::publish_track(TrackConfig config) {
 
   // The id that was released first is reused, because a receiver that still knows an id's previous
   // track is not sent the new one.
-  if (entries_.size() < kMaxTracksPerMember) entries_.emplace_back();
-  const auto entry = std::ranges::min_element(entries_, {}, [](const Entry& candidate) {
-    return std::pair(candidate.is_published, candidate.generation);
-  });
+  const size_t id_limit =
+      1 + (track_id ? *track_id : std::min(entries_.size(), kMaxTracksPerMember - 1));
+  entries_.resize(std::max(entries_.size(), id_limit));
+  const auto entry = track_id ? entries_.begin() + *track_id
+                              : std::ranges::min_element(entries_, {}, [](const Entry& candidate) {
+                                  return std::pair(candidate.is_published, candidate.generation);
+                                });
   if (entry->is_published) return {ErrorCode::kTooManyTracks};
   *entry = {.is_published = true, .generation = get_next_generation(), .config = std::move(config)};
   set_blocked_sources(blocked_sources_);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "listcast/types.h"
@@ -20,7 +21,7 @@ class TrackCatalog {
     bool is_muted_by_application = is_muted;
   };
 
-  PublishResult publish_track(TrackConfig config);
+  PublishResult publish_track(TrackConfig config, std::optional<uint8_t> track_id = {});
   ErrorCode set_muted(uint8_t track_id, bool is_muted);
   ErrorCode unpublish_track(uint8_t track_id);
   void set_blocked_sources(SourceMask sources);

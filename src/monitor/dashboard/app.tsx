@@ -4,6 +4,7 @@ import { CallView } from "./call.js";
 import { CallList } from "./call_list.js";
 import { CapacityView } from "./capacity.js";
 import { readSubmittedText } from "./elements.js";
+import { ErrorBoundary } from "./error_boundary.js";
 import { HistoryPanel, VerdictPanel } from "./events.js";
 import { GatewayView } from "./gateway.js";
 import { HealthBanner, NodePanels } from "./health.js";
@@ -71,7 +72,7 @@ function Dashboard() {
       <main ref={main} tabIndex={-1}>
         {content.type !== Overview && <HealthBanner query={healthQuery} />}
         {heading && <h1>{heading}</h1>}
-        {content}
+        <ErrorBoundary route={location.hash}>{content}</ErrorBoundary>
       </main>
     </ZoneContext.Provider>
   );

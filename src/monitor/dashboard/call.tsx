@@ -81,20 +81,25 @@ function describeStream(stream: Stream, streams: Stream[]): string {
   return peers.length > 1 ? `${stream.kind} ${peers.indexOf(stream) + 1} of ${peers.length}` : stream.kind;
 }
 
-// A tree that is too wide runs downward, until its width changes. Otherwise it would hide hops.
+// A tree that is too wide runs downward, until a resize makes room for it. Otherwise it would hide hops.
+// A render never undoes that, because the layout itself changes the width of a phone's viewport.
 function useVerticalLayout(tree: React.RefObject<HTMLElement>): boolean {
-  const [overflowWidth, setOverflowWidth] = React.useState(0);
-  const checkWidth = () => {
+  // Of the horizontal layout. It is 0 while that fits.
+  const [requiredWidth, setRequiredWidth] = React.useState(0);
+  const checkOverflow = () => {
     const { scrollWidth = 0, clientWidth = 0 } = tree.current ?? {};
-    if (scrollWidth > clientWidth) setOverflowWidth(innerWidth);
-    else if (innerWidth !== overflowWidth) setOverflowWidth(0);
+    if (requiredWidth === 0 && scrollWidth > clientWidth) setRequiredWidth(scrollWidth);
+  };
+  const handleResize = () => {
+    if (requiredWidth > 0 && (tree.current?.clientWidth ?? 0) >= requiredWidth) setRequiredWidth(0);
+    else checkOverflow();
   };
   React.useLayoutEffect(() => {
-    checkWidth();
-    addEventListener("resize", checkWidth);
-    return () => removeEventListener("resize", checkWidth);
+    checkOverflow();
+    addEventListener("resize", handleResize);
+    return () => removeEventListener("resize", handleResize);
   });
-  return overflowWidth > 0;
+  return requiredWidth > 0;
 }
 
 function StreamTree({ stream, label, flows }: { stream: Stream; label: string; flows: Flow[] }) {

@@ -56,6 +56,30 @@ TEST_P(PublicationTest, OnlyAnUnmuteRequestsAKeyframe) {
   EXPECT_EQ(count_keyframe_requests(), 1);
 }
 
+TEST_P(PublicationTest, OfferedTrackIdsReplaceThoseOfAnOlderRecord) {
+  client::ClientCore& core = participants_[0].core;
+  const rtp::Codec* codec = rtp::find_codec("vp8");
+  const Publications publications{
+      {"0", {.label = "screen", .codec = codec, .track_ids = {5}}},
+      {"1", {.label = "camera", .codec = codec, .layer_count = 2, .track_ids = {0, 15}}}};
+  LocalTracks::check_publications(publications);
+  tracks_.set_publications(publications);
+  tracks_.update_tracks(now(), core);
+  std::map<int, std::string> labels;
+  for (const TrackInfo& track : core.list_local_tracks())
+    labels[track.track_id] = track.config.label;
+  EXPECT_EQ(labels, (std::map<int, std::string>{{0, "camera"}, {5, "screen"}, {15, "camera"}}));
+}
+
+TEST_P(PublicationTest, TrackIdsMustBeDistinctAndComplete) {
+  for (const std::vector<uint8_t>& track_ids : std::vector<std::vector<uint8_t>>{{}, {1}, {1, 5}}) {
+    EXPECT_THROW(
+        LocalTracks::check_publications(
+            {{"0", {.track_ids = {5}}}, {"1", {.layer_count = 2, .track_ids = track_ids}}}),
+        SignalingError);
+  }
+}
+
 TEST_P(PublicationTest, SenderReportBehindAFrameOfASlowSourceDiscardsNothing) {
   client::Participant& sender = participants_[0];
   VideoScheduler scheduler;
