@@ -41,7 +41,7 @@ test-sdk-builds: configure sdk-arm64
 	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) /usr/bin/python3 -B -m pytest -q tests/e2e/check_sdk_builds.py
 
 # Upgrades a running cluster from the previous release, which it builds from the Git history.
-PREVIOUS_RELEASE := 38f2d683
+PREVIOUS_RELEASE := 7143bc63
 test-upgrade: configure
 	tools/install-packages test
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target listcast listcast_shared

@@ -22,7 +22,7 @@ from harness.local_cluster import (
     LISTCAST, SOURCE_DIRECTORY, TIMEOUT_SECONDS, Cluster, start_process, wait_until,
 )
 from meeting_page import Meeting, MeetingPage
-from test_backend import FULL_SCOPES, Deployment
+from test_backend import Deployment
 from test_browser_promises import CONNECT_SCRIPT, read_arrivals, wait_for_frames
 from test_fleet_maintenance import wait_until_safe_to_restart
 
@@ -86,10 +86,7 @@ class Upgrade:
     def start_node(self, name: str) -> None:
         options: list[object] = []
         if name in self.cluster.read_nodes("directory"):
-            file = self.deployment.write_file(
-                name, lambda text: text.replace(str(FULL_SCOPES), '["read", "kick", "end"]')
-            )
-            options = ["--backend-file", file]
+            options = ["--backend-file", self.deployment.write_file(name)]
         self.cluster.start_node(name, *options)
 
     def restart_node(self, name: str, signal_number: signal.Signals) -> None:
@@ -189,6 +186,7 @@ def test_rolling_upgrade_loses_nothing(make_cluster: Any, order: str) -> None:
     upgrade = Upgrade(cluster)
     for name in cluster.read_nodes():
         upgrade.start_node(name)
+    cluster.wait_until_ready()
     cluster.run_command("status", "--wait", TIMEOUT_SECONDS)
 
     with contextlib.ExitStack() as stack:
@@ -210,9 +208,9 @@ def test_rolling_upgrade_loses_nothing(make_cluster: Any, order: str) -> None:
             stdout=subprocess.DEVNULL, cwd=cluster.directory,
         )
         wait_until(
-            lambda: cluster.run_command("call", "kick", "kicks", "eve", exit_code=None).returncode
-            == 0
+            lambda: cluster.run_command("call", "show", "kicks", exit_code=None).returncode == 0
         )
+        cluster.run_command("call", "kick", "kicks", "eve")
         kicked_client.wait()
         time.sleep(STEP_INTERVAL_SECONDS)
 
