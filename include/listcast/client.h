@@ -161,6 +161,9 @@ class LISTCAST_EXPORT Client {
   // Sends a data message of up to kMaxDataBytes, which needs no track. Returns kQueueFull while
   // 1 MiB of reliable messages await Listener::on_data_result.
   DataSendResult send_data(std::span<const std::uint8_t> payload, const DataOptions& options = {});
+  // For a listener whose own queue is full: while paused, it gets no reliable messages. They wait
+  // unconfirmed, which slows their senders. A sender gives up after 15 s.
+  void set_data_paused(bool is_paused);
 
   // Receiving. Every track of every sender that the source filter admits is delivered by default.
 

@@ -349,6 +349,7 @@ LISTCAST_EXPORT ListcastStatus listcast_send_data(ListcastClient* client, const 
                                                   size_t payload_size,
                                                   const ListcastDataOptions* options,
                                                   uint64_t* message_id);
+LISTCAST_EXPORT ListcastStatus listcast_set_data_paused(ListcastClient* client, bool is_paused);
 
 LISTCAST_EXPORT ListcastStatus listcast_request_keyframe(ListcastClient* client, uint32_t sender_id,
                                                          uint8_t track_id);

@@ -9,6 +9,7 @@ from typing import Callable, Iterator, Optional, TypeVar, Union
 
 from .types import (
     DataMessage,
+    DataResult,
     ErrorCode,
     Event,
     Gap,
@@ -67,13 +68,20 @@ class EventQueue:
     A signal handler can run inside any method. It may wait for push_event on another thread, so
     that never waits for the lock. It may also raise between any two bytecodes, so an event moves
     between the containers within one C call.
+
+    A queued reliable message is confirmed, so it is never dropped. `set_data_paused` stops further
+    ones instead.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, set_data_paused: Callable[[bool], object] = lambda _: None) -> None:
+        self._set_data_paused = set_data_paused
+        self._is_data_paused = False
         self.dropped_event_count = 0
         self._events: collections.deque[Event] = collections.deque()
         # Events that precede self._events, and that an overflow does not drop.
         self._retained: collections.deque[Event] = collections.deque()
+        # Reliable messages and results that precede self._retained, which had no room for them.
+        self._kept_data: collections.deque[Event] = collections.deque()
         # Per track, what an overflow has dropped. It precedes the track's part of self._events.
         self._gaps: dict[TrackKey, Gap] = {}
         self._undecodable_tracks: set[TrackKey] = set()
@@ -92,6 +100,10 @@ class EventQueue:
             if self._lock.acquire(blocking=False):
                 while len(self._events) > MAX_EVENT_COUNT:
                     self._drop_oldest_event()
+            if len(self._kept_data) >= MAX_EVENT_COUNT:
+                self._set_data_paused(True)
+                self._is_data_paused = True
+                self._wake_reader()
         finally:
             with contextlib.suppress(RuntimeError):
                 self._lock.release()
@@ -106,10 +118,11 @@ class EventQueue:
         taken: list[Event] = []
         try:
             while not self._is_closed:
+                self._resume_data()
                 with self._lock:
                     self._retain_next_event()
-                    if self._retained:
-                        taken.extend(_pop_lazily(self._retained))
+                    if source := self._kept_data or self._retained:
+                        taken.extend(_pop_lazily(source))
                 if not taken:
                     wait = -1 if deadline is None else max(deadline - time.monotonic(), 0)
                     if self._wakeup.acquire(timeout=wait):
@@ -123,18 +136,17 @@ class EventQueue:
                     return event
                 taken.clear()
         except BaseException:
-            self._retained.extendleft(taken)
+            (self._kept_data or self._retained).extendleft(taken)
             raise
         self._wake_reader()
         raise ListcastError(ErrorCode.INVALID_STATE, "the client is closed")
 
     def skip_packets(self, is_excluded: Callable[[str], bool]) -> None:
-        """Replaces the queued packets of each excluded sender with gaps, and drops its data."""
+        """Replaces the queued packets of each excluded sender with gaps. Drops its lossy data."""
         with self._lock:
             for events in (self._retained, self._events):
                 for event in events.copy():
-                    # No filter applies to the backend, whose id is 0.
-                    if not isinstance(event, DataMessage) or event.sender_id == 0:
+                    if not isinstance(event, DataMessage) or event.is_reliable:
                         continue
                     if is_excluded(event.sender_identity):
                         events.remove(event)
@@ -170,10 +182,29 @@ class EventQueue:
         else:
             self._retained.extend(_pop_lazily(self._events))
         if len(self._retained) > MAX_EVENT_COUNT:
-            del self._retained[0]
-            self.dropped_event_count += 1
+            if self._must_keep(self._retained[0]):
+                self._kept_data.extend(_pop_lazily(self._retained))
+            else:
+                del self._retained[0]
+                self.dropped_event_count += 1
         if len(self._gaps) > MAX_EVENT_COUNT:
             del self._gaps[next(iter(self._gaps))]
+
+    def _must_keep(self, event: Event) -> bool:
+        if isinstance(event, DataResult):
+            # Nothing slows an application that sends and never reads.
+            return len(self._kept_data) < 2 * MAX_EVENT_COUNT
+        return isinstance(event, DataMessage) and event.is_reliable
+
+    def _resume_data(self) -> None:
+        if not self._is_data_paused or len(self._kept_data) >= MAX_EVENT_COUNT:
+            return
+        try:
+            self._is_data_paused = False
+            self._set_data_paused(False)
+        except BaseException:
+            self._is_data_paused = True
+            raise
 
     def _retain_next_event(self) -> None:
         """Retains a gap together with the packet after it, so that a slow reader gets packets."""

@@ -246,6 +246,7 @@ _PARAMETER_TYPES: dict[str, list[Any]] = {
     "unpublish_track": [c_void_p, c_uint8],
     "send": [c_void_p, c_uint8, c_char_p, c_size_t, c_uint32, POINTER(c_uint64)],
     "send_data": [c_void_p, c_char_p, c_size_t, POINTER(DataOptions), POINTER(c_uint64)],
+    "set_data_paused": [c_void_p, c_bool],
     "request_keyframe": [c_void_p, c_uint32, c_uint8],
     "set_repair_timeout": [c_void_p, c_uint32, c_uint8, c_uint32],
     "set_video_preference": [c_void_p, c_char_p, c_bool, c_uint8, c_uint8],

@@ -1,5 +1,6 @@
 """One participant of a call."""
 
+import contextlib
 import ctypes
 import functools
 import itertools
@@ -70,7 +71,8 @@ class Client:
     Events go to `on_event`, on the thread that processes the context's events; an exception in it
     is printed and ignored, except KeyboardInterrupt and SystemExit on the main thread. Without
     it, they queue up for read_event. Past 16,384 the oldest packets become lost gaps, and are
-    counted in `dropped_event_count`. listcast/client.h describes the methods in full.
+    counted in `dropped_event_count`. Reliable data messages are never dropped: their senders wait.
+    listcast/client.h describes the methods in full.
 
     The context keeps a client, and so its membership, until either is closed.
     """
@@ -86,7 +88,7 @@ class Client:
         max_direct_bit_rate: int = 0,
         on_event: Optional[Callable[[Event], None]] = None,
     ) -> None:
-        self._queue = EventQueue()
+        self._queue = EventQueue(self._set_data_paused)
         key = next(_handler_keys)
         options = _native.ClientOptions(
             token=encode_text("token", token),
@@ -312,6 +314,11 @@ class Client:
         self._handle.call(library.listcast_get_statistics, buffer)
         statistics = Statistics(*(getattr(buffer, name) for name in Statistics._fields))
         return statistics._replace(mode=TransportMode(statistics.mode))
+
+    def _set_data_paused(self, is_paused: bool) -> None:
+        # The client may have been closed, or have failed.
+        with contextlib.suppress(ListcastError):
+            self._handle.call(library.listcast_set_data_paused, is_paused)
 
     def _skip_excluded_packets(self) -> None:
         """Asks the library, which may have refused the filter."""

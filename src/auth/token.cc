@@ -200,7 +200,9 @@ TokenClaims read_livekit_claims(const nlohmann::json& payload) {
                      .data_override = read_optional_grant(video, "canPublishData"),
                      .can_update_profile = read_grant(video, "canUpdateOwnMetadata", false),
                      .is_hidden = read_grant(video, "hidden", false)},
-          .profile = read_profile(payload)};
+          .profile = read_profile(payload),
+          .is_agent = payload.value("kind", nlohmann::json()) == "agent" ||
+                      video.value("agent", nlohmann::json()) == true};
 }
 
 void read_times(const nlohmann::json& payload, TokenClaims& claims) {

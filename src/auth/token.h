@@ -39,6 +39,8 @@ struct TokenClaims {
   Profile profile;
   // The token may have been issued this much after `issue_time`. create_token ignores it.
   Duration issue_time_error{};
+  // A LiveKit agent may transcribe other members. create_token ignores it.
+  bool is_agent = false;
 };
 
 // Holds either `claims` or an `error` that names the cause.

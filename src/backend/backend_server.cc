@@ -77,7 +77,7 @@ BackendServer::BackendServer(const ApiConfig& config, directory::ReplicaOptions 
   add_route(Method::kPost, "/v1/send-data", "moderate", [this](const HttpRequest& request) {
     try {
       return http::make_json_response(
-          {{"unconfirmed", send_data(get_directory(), parse_data_request(request))}});
+          {{"unconfirmed", send_data(get_directory(), parse_data_request(request)).unconfirmed}});
     } catch (const HttpError& error) {
       throw translate_error(error);
     }

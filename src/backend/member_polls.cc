@@ -27,7 +27,7 @@ constexpr Duration kDataTimeout = 2s;
 struct Poll {
   Method method;
   const char* path;
-  std::string body;
+  std::function<std::string()> create_body;
   Duration timeout;
 };
 
@@ -37,9 +37,6 @@ template <typename Answer>
 void poll_replicas(const DirectoryAdmin& directory, const membership::Roster& roster,
                    const Poll& poll, const std::function<bool(const Answer&)>& merge_answer) {
   const TimePoint deadline = io::read_clock() + poll.timeout;
-  const http::QueryParameters query = {{"call", roster.call_name},
-                                       {"call_id", std::to_string(to_integer(roster.call_id))},
-                                       {"digest", compute_body_digest(poll.body)}};
   const std::vector<size_t> nodes =
       membership::get_call_nodes(*directory.cluster, roster.call_name);
   std::mutex mutex;
@@ -50,10 +47,13 @@ void poll_replicas(const DirectoryAdmin& directory, const membership::Roster& ro
     client.stop_token = completion.get_token();
     for (Duration delay = kFirstPollDelay;;
          delay = std::min(2 * delay, directory::kTrackRequestInterval)) {
+      const std::string body = poll.create_body();
+      const http::QueryParameters query = {{"call", roster.call_name},
+                                           {"call_id", std::to_string(to_integer(roster.call_id))},
+                                           {"digest", compute_body_digest(body)}};
       Answer answer;
       try {
-        answer =
-            parse_response<Answer>(client.send_request(poll.method, poll.path, query, poll.body));
+        answer = parse_response<Answer>(client.send_request(poll.method, poll.path, query, body));
       } catch (const HttpError&) {
         // Each member watches a majority, so another replica reaches it.
         return;
@@ -76,7 +76,7 @@ CallTracks read_tracks(const DirectoryAdmin& directory, const membership::Roster
   const TimePoint start_time = io::read_clock();
   // The ages count back from `start_time`.
   CallTracks tracks;
-  const Poll poll{Method::kGet, "/v1/call-tracks", "", kTrackTimeout};
+  const Poll poll{Method::kGet, "/v1/call-tracks", [] { return std::string(); }, kTrackTimeout};
   poll_replicas<proto::CallTracks>(directory, roster, poll, [&](const proto::CallTracks& answer) {
     for (const proto::CallTracks::Member& member : answer.members()) {
       const Duration age = 1ms * member.age_ms() - (io::read_clock() - start_time);
@@ -90,7 +90,7 @@ CallTracks read_tracks(const DirectoryAdmin& directory, const membership::Roster
   return tracks;
 }
 
-std::vector<std::string> send_data(const DirectoryAdmin& directory, const DataRequest& request) {
+DataOutcome send_data(const DirectoryAdmin& directory, const DataRequest& request) {
   check_size("the payload's size in bytes", request.payload.size(), kMaxDataBytes);
   check_size("the topic's size in bytes", request.topic.size(), kMaxDataTopicBytes);
   check_size("the number of recipients", request.recipients.size(), kMaxDataRecipientCount);
@@ -100,21 +100,27 @@ std::vector<std::string> send_data(const DirectoryAdmin& directory, const DataRe
   push.mutable_message()->set_id(SystemRandom()());
   push.mutable_message()->set_topic(request.topic);
   push.mutable_message()->set_payload(request.payload);
-  std::set<std::string> unconfirmed = request.recipients;
+  DataOutcome outcome{request.recipients};
   std::map<uint32_t, std::string> pending_members;
   for (const membership::Member& member : roster.members) {
-    if (!request.recipients.empty() && unconfirmed.erase(member.identity) == 0) continue;
+    if (!request.recipients.empty() && outcome.unconfirmed.erase(member.identity) == 0) continue;
     push.add_member_ids(to_integer(member.id));
     pending_members[to_integer(member.id)] = member.identity;
   }
-  const Poll poll{Method::kPost, "/v1/call-messages", push.SerializeAsString(),
+  const auto create_body = [&push, start_time = io::read_clock()] {
+    proto::MessagePush copy = push;
+    copy.mutable_message()->set_age_ms((io::read_clock() - start_time) / 1ms);
+    return copy.SerializeAsString();
+  };
+  const Poll poll{Method::kPost, "/v1/call-messages", create_body,
                   request.is_reliable ? kDataTimeout : 0s};
   poll_replicas<proto::MessagePush>(directory, roster, poll, [&](const proto::MessagePush& answer) {
     for (const uint32_t member_id : answer.member_ids()) pending_members.erase(member_id);
     return pending_members.empty();
   });
-  for (const auto& [member_id, identity] : pending_members) unconfirmed.insert(identity);
-  return {unconfirmed.begin(), unconfirmed.end()};
+  for (const auto& [member_id, identity] : pending_members) outcome.unconfirmed.insert(identity);
+  outcome.has_silent_member = !pending_members.empty();
+  return outcome;
 }
 
 }  // namespace listcast::backend

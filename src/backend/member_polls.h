@@ -23,8 +23,14 @@ struct DataRequest {
   bool is_reliable = true;
 };
 
-// Returns the recipients that have not confirmed the message within 2 s, also non-members. Throws
-// http::HttpError as fetch_roster does, or 400 beyond the limits of a data message.
-std::vector<std::string> send_data(const DirectoryAdmin& directory, const DataRequest& request);
+struct DataOutcome {
+  // The recipients whose endpoints have not confirmed the message within 2 s, also non-members.
+  std::set<std::string> unconfirmed;
+  // Whether any of them is a member.
+  bool has_silent_member = false;
+};
+
+// Throws http::HttpError as fetch_roster does, or 400 beyond the limits of a data message.
+DataOutcome send_data(const DirectoryAdmin& directory, const DataRequest& request);
 
 }  // namespace listcast::backend

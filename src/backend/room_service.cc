@@ -231,21 +231,24 @@ class RoomService {
                      request.data(),
                      {identities.begin(), identities.end()},
                      request.kind() == api::DataPacket::RELIABLE};
-    if (const auto& sids = request.destination_sids(); !sids.empty()) {
+    std::set<std::string> unknown_sids(request.destination_sids().begin(),
+                                       request.destination_sids().end());
+    if (!unknown_sids.empty()) {
       const Roster roster = fetch_roster(directory_, {Action::kShow, request.room()});
       for (const Member& member : roster.members) {
-        if (std::ranges::count(sids, livekit::format_participant_sid(to_integer(member.id))) > 0)
+        if (unknown_sids.erase(livekit::format_participant_sid(to_integer(member.id))) > 0)
           data.recipients.insert(member.identity);
       }
-      if (data.recipients.empty()) return {};
     }
-    // An error would make the caller repeat the message for all recipients.
-    if (const auto unconfirmed = send_data(directory_, data);
-        data.is_reliable && !unconfirmed.empty()) {
-      spdlog::warn("{} recipients in call {:?} have not confirmed a data message",
-                   unconfirmed.size(), request.room());
-    }
-    return {};
+    DataOutcome outcome;
+    if (!data.recipients.empty() || unknown_sids.empty()) outcome = send_data(directory_, data);
+    outcome.unconfirmed.merge(unknown_sids);
+    if (!data.is_reliable || outcome.unconfirmed.empty()) return {};
+    throw TwirpError(
+        outcome.has_silent_member ? "deadline_exceeded" : "not_found",
+        fmt::format("all recipients have the message except {}, who {}",
+                    fmt::join(outcome.unconfirmed, ", "),
+                    outcome.has_silent_member ? "may lack it" : "are no participants"));
   }
 
  private:

@@ -238,7 +238,8 @@ class SendCommand final : public Command {
   ExitCode run_command() override {
     const auto config = std::make_shared<const cluster::ClusterConfig>(options_.load_config());
     check_name("call", request_.call_name);
-    const Names unconfirmed = backend::send_data({config, options_.load_admin_token()}, request_);
+    const std::set<std::string> unconfirmed =
+        backend::send_data({config, options_.load_admin_token()}, request_).unconfirmed;
     options_.print_result(
         {{"unconfirmed", unconfirmed}},
         unconfirmed.empty()

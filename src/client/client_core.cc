@@ -141,14 +141,26 @@ std::vector<PeerData> ClientCore::take_peer_data() {
 }
 
 DataSendResult ClientCore::send_data(TimePoint now, std::span<const std::uint8_t> payload,
-                                     const DataOptions& options, std::uint64_t reliable_id) {
+                                     const DataOptions& options, DataOrigin origin) {
   MediaSession* session = implementation_->find_media_session();
   if (session == nullptr) return {ErrorCode::kNotJoined};
-  const bool has_driver_id = options.is_reliable && reliable_id != 0;
-  const uint64_t id = has_driver_id ? reliable_id : ++implementation_->last_data_id;
+  const bool has_driver_id = options.is_reliable && origin.id != 0;
+  if (!has_driver_id) origin.id = ++implementation_->last_data_id;
+  origin.is_from_agent = implementation_->claims.is_agent;
   const ErrorCode error = session->get_data_exchange().send_message(
-      now, id, payload, options, has_driver_id && implementation_->may_repeat_data);
-  return {error, error == ErrorCode::kOk ? id : 0};
+      now, payload, options, origin, has_driver_id && implementation_->may_repeat_data);
+  return {error, error == ErrorCode::kOk ? origin.id : 0};
+}
+
+TimePoint ClientCore::get_data_progress_time(std::uint64_t message_id) const {
+  MediaSession* session = implementation_->find_media_session();
+  return session ? session->get_data_exchange().get_progress_time(message_id) : TimePoint::min();
+}
+
+void ClientCore::set_data_paused(TimePoint /*now*/, bool is_paused) {
+  implementation_->is_data_paused = is_paused;
+  if (MediaSession* session = implementation_->find_running_session())
+    session->get_data_exchange().set_paused(is_paused);
 }
 
 void ClientCore::end_data_repetitions() {
@@ -157,7 +169,8 @@ void ClientCore::end_data_repetitions() {
 
 void ClientCore::refuse_repeated_data(bool refuses) {
   if (MediaSession* session = implementation_->find_media_session())
-    session->get_data_exchange().set_refuses_repetitions(refuses);
+    session->get_data_exchange().set_refusal_time(
+        refuses ? std::optional(implementation_->resumption_time) : std::nullopt);
 }
 
 void ClientCore::confirm_data(std::uint32_t sender_id, std::uint64_t message_id) {

@@ -169,12 +169,15 @@ class ClientCore {
   // Data messages. A resumed core's message ids are higher than those of its predecessors, and it
   // receives again what they have not confirmed.
 
-  // A driver that numbers all reliable messages by itself passes an increasing `reliable_id`. It
-  // can then repeat them after a resumption, because receivers drop an id that has not increased.
   DataSendResult send_data(TimePoint now, std::span<const std::uint8_t> payload,
-                           const DataOptions& options, std::uint64_t reliable_id = 0);
+                           const DataOptions& options, DataOrigin origin = {});
+  // Of the recipients that have yet to confirm a message up to `message_id`, returns when the last
+  // one fell silent, or TimePoint::min() without any.
+  TimePoint get_data_progress_time(std::uint64_t message_id = UINT64_MAX) const;
+  // See Client::set_data_paused.
+  void set_data_paused(TimePoint now, bool is_paused);
   // No predecessor has sent the messages that follow. Until this call, a receiver that has called
-  // refuse_repeated_data can be unconfirmed for those with a `reliable_id`.
+  // refuse_repeated_data can be unconfirmed for those with a DataOrigin::id.
   void end_data_repetitions();
   // Confirms the sender's reliable messages up to `message_id`. See ClientOptions::confirms_data.
   void confirm_data(std::uint32_t sender_id, std::uint64_t message_id);

@@ -135,7 +135,7 @@ std::optional<Event> ClientCore::Implementation::poll_data_event() {
   DataExchange& exchange = current_->media_session->get_data_exchange();
   if (!exchange.has_events()) return std::nullopt;
   std::optional<Event> event = exchange.poll_event();
-  const auto* message = event ? std::get_if<DataMessage>(&*event) : nullptr;
+  const auto* message = event ? std::get_if<ReceivedData>(&*event) : nullptr;
   if (message != nullptr && message->is_reliable && !options_.confirms_data)
     exchange.confirm_message(MemberId{message->sender_id}, message->message_id);
   return event;
@@ -366,6 +366,7 @@ std::unique_ptr<MediaSession> ClientCore::Implementation::create_media_session(
                                          : std::make_shared<CallTransport>(
                                                options, sink_, close_repeater_, random_));
   if (options_.exchanges_peer_data) session->get_peer_data().enable();
+  session->get_data_exchange().set_paused(is_data_paused);
   return session;
 }
 
@@ -407,9 +408,7 @@ void ClientCore::Implementation::process_events(TimePoint now) {
       } else if (std::holds_alternative<membership::DirectoryUnreachable>(*event)) {
         membership.media_session->resend_state(now);
       } else if (const auto* message = std::get_if<membership::BackendMessage>(&*event)) {
-        events_.push_event(
-            DataMessage{.topic = message->topic,
-                        .payload = {message->payload.begin(), message->payload.end()}});
+        membership.media_session->get_data_exchange().handle_backend_message(now, *message);
       } else if (std::holds_alternative<membership::TicketChanged>(*event)) {
         if (membership.is_joined) membership.media_session->apply_ticket(now);
       } else if (std::holds_alternative<membership::AddressChanged>(*event)) {

@@ -43,6 +43,8 @@ class ClientCore::Implementation final : private SharedPort::Client {
   bool needs_directory() const;
   // Both return null unless the state is kJoined.
   MediaSession* find_media_session() const;
+  // Returns the media session that handles datagrams and timers, if any.
+  MediaSession* find_running_session() const;
   const membership::DirectoryClient* find_directory_client() const;
 
   auth::TokenClaims claims;
@@ -53,6 +55,9 @@ class ClientCore::Implementation final : private SharedPort::Client {
   uint64_t last_data_id = 0;
   // From a resumption until ClientCore::end_data_repetitions.
   bool may_repeat_data = false;
+  bool is_data_paused = false;
+  // When the current membership was resumed.
+  TimePoint resumption_time;
   membership::RemovalReason removal_reason = membership::RemovalReason::kUnknown;
 
  private:
@@ -114,8 +119,6 @@ class ClientCore::Implementation final : private SharedPort::Client {
   void close_media_sessions(TimePoint now);
   void end_membership(TimePoint now);
   std::optional<Event> poll_data_event();
-  // Returns the media session that handles datagrams and timers, if any.
-  MediaSession* find_running_session() const;
   void erase_finished_memberships(TimePoint now);
   // Reports what the directory clients have learned, and destroys what has ended.
   void process_events(TimePoint now);

@@ -150,7 +150,7 @@ void MediaSession::apply_settings(TimePoint now) {
         std::exchange(peer.is_accepted, membership::is_subscribed(*member_, peer.member));
     peer.overrides_filter |=
         saved != nullptr && !saved->filter.accepts_sender(peer.member.identity);
-    peer.overrides_filter &= peer.is_accepted;
+    peer.overrides_filter &= member_->filter.accepts_sender(peer.member.identity);
     if (peer.is_accepted && !was_accepted) receiver_.resume_delivery(now, peer);
   }
   sender_.update_tracks(now);
@@ -505,8 +505,8 @@ void MediaSession::update_state(TimePoint now) {
     update_time_ = kNever;
     return;
   }
-  dependencies_.is_directory_changed |=
-      locator_publisher_.update_locators(now, *member_, !has_track(/*includes_muted=*/true));
+  dependencies_.is_directory_changed |= locator_publisher_.update_locators(
+      now, *member_, !has_track(/*includes_muted=*/true) && !get_data_exchange().is_active(now));
   const bool has_unmuted_track = has_track(/*includes_muted=*/false);
   for (Peer& peer : peers_.list_peers()) {
     peer.overlay_check.update_state(

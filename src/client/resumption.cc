@@ -121,6 +121,8 @@ std::string ClientCore::Implementation::export_state() const {
     proto::KnownPeer& known = *state.add_peers();
     known.set_member_id(to_integer(peer.member.id));
     known.set_state(known_state.SerializeAsString());
+    known.set_missing_data_id(
+        current_->media_session->get_data_exchange().get_missing_id(peer.member.id));
   }
   return state.SerializeAsString();
 }
@@ -138,6 +140,7 @@ void ClientCore::Implementation::resume(TimePoint now, const std::string& bytes,
   start_membership(now, crypto::KeyPair::from_secret(read_key(state.secret_key())), epoch);
   last_data_id = epoch << kEpochShift;
   may_repeat_data = true;
+  resumption_time = now;
   if (!current_->directory.resume(now, credentials)) {
     suspend(now);
     throw std::invalid_argument("the resumption state has no valid token or roster");
@@ -156,6 +159,8 @@ void ClientCore::Implementation::resume(TimePoint now, const std::string& bytes,
   }
   for (const proto::KnownPeer& peer : state.peers()) {
     current_->media_session->restore_peer(now, MemberId{peer.member_id()}, peer.state());
+    current_->media_session->get_data_exchange().restore_missing_id(MemberId{peer.member_id()},
+                                                                    peer.missing_data_id());
   }
   // The previous core's request may not have been saved.
   if (current_->directory.get_roster().find_member(credentials.member_id)->filter !=

@@ -27,6 +27,10 @@ void BrowserExchange::apply_state(const StateRequest& state) {
     listed_members_->insert(member_id);
     peers_[member_id].received_sequence = member.received_sequence;
   }
+  // The browser has given up a member that it no longer lists, such as one that has become hidden.
+  for (auto& [member_id, peer] : peers_) {
+    if (!listed_members_->contains(member_id)) peer.pending_messages.clear();
+  }
   for (const OutgoingMessage& message : state.messages) {
     for (const uint32_t member_id : message.recipients) {
       if (!listed_members_->contains(member_id)) continue;

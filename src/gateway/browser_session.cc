@@ -306,6 +306,7 @@ void BrowserSession::handle_tick() {
     close_session();
   }
   dispatch_deferred_messages();
+  dispatch_data_messages();
 
   const TimePoint receive_time = media_.get_ice_session().get_receive_time();
   if (now_ >= heartbeat_time_) {
@@ -388,7 +389,8 @@ void BrowserSession::release_client() {
     resources_.connections.mark_leaving(*this);
     core.leave(now_);
   }
-  const bool is_leaving = core.get_state() == MembershipState::kLeaving;
+  const bool is_leaving =
+      core.get_state() == MembershipState::kLeaving || client_->member.is_leave_postponed();
   // After a removal, the core may still have to tell the others that the call has ended.
   const bool is_lingering = state == MembershipState::kIdle && core.get_next_deadline() != kNever;
   std::set<const BrowserSession*>& cancelling_sessions = resources_.cancelling_sessions;

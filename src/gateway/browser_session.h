@@ -65,6 +65,7 @@ class BrowserSession final : MediaConnection::Handler,
 
   void dispatch_message(std::string_view message);
   void dispatch_deferred_messages();
+  void dispatch_data_messages();
   void dispatch_requests();
   void refuse_request(const SignalingError& error, std::string_view request_type);
   void handle_request(const JoinRequest& request);
@@ -123,6 +124,7 @@ class BrowserSession final : MediaConnection::Handler,
   void handle_joined() override;
   void handle_left() override;
   void handle_state(const std::string& state) override;
+  void send_record(const std::string& state) override;
   void handle_replacement(TimePoint now, bool is_same_incarnation) override;
 
   // A leave can end the state kJoining, and proves nothing.
@@ -132,7 +134,6 @@ class BrowserSession final : MediaConnection::Handler,
   GatewaysEvent describe_gateways() const;
   std::optional<TurnAccess> issue_turn_access() const;
   HeartbeatEvent create_heartbeat() const;
-  void send_record(const std::string& state);
   void close_session();
 
   TimePoint handle_timeout(TimePoint now);
@@ -175,6 +176,11 @@ class BrowserSession final : MediaConnection::Handler,
   size_t unauthorized_bytes_ = 0;
   // What has followed a join, unread until the directory has accepted its token.
   std::vector<std::string> deferred_messages_;
+  // What waits for message_budget_ or for the roster, and its total cost.
+  std::list<std::string> data_messages_;
+  double data_message_cost_ = 0;
+  // Until then, data messages wait for the roster that the browser has.
+  TimePoint roster_deadline_;
   // Until then, a join waits while its refusal is transient.
   TimePoint admission_deadline_;
   LoadReservation reservation_;

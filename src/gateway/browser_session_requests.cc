@@ -16,8 +16,16 @@ constexpr int kJoinDelayFactor = 4;
 constexpr size_t kMaxUnauthorizedBytes = 2 * http::kMaxWebSocketMessageBytes;
 // A longer message counts as several, because the media thread parses it.
 constexpr double kMessageUnitBytes = 16 * 1024;
+// Of the data messages that wait. A WebSocket that has stalled for 15 s delivers as many at once.
+constexpr double kMaxDataMessageCost = 750;
+// What they leave of the budget for other messages.
+constexpr double kReservedMessageCost = 50;
 // A resumed client learns of its removal within this time, and must not renew its record before.
 constexpr Duration kMembershipCheckDuration = 3s;
+
+double get_message_cost(std::string_view message) {
+  return std::max<double>(1, message.size() / kMessageUnitBytes);
+}
 
 ConnectionTable::Key read_connection_key(const std::string& token, bool is_standby) {
   auth::TokenClaims claims = read_claims(token);
@@ -30,8 +38,10 @@ void BrowserSession::handle_message(TimePoint now, std::string_view message) {
   if (state_ == State::kClosed) return;
   run_guarded(now, [&] {
     message_time_ = now;
-    if (!message_budget_.try_consume(now,
-                                     std::max<double>(1, message.size() / kMessageUnitBytes))) {
+    const double cost = get_message_cost(message);
+    const bool can_wait = state_ == State::kActive && signaling_->can_wait(message);
+    if (can_wait ? data_message_cost_ + cost > kMaxDataMessageCost
+                 : !message_budget_.try_consume(now, cost)) {
       return send_error(
           {"rate_limited", fmt::format("the limit is {} messages of {} bytes per second",
                                        kMessagesPerSecond, kMessageUnitBytes)},
@@ -51,8 +61,24 @@ void BrowserSession::handle_message(TimePoint now, std::string_view message) {
       return;
     }
     dispatch_deferred_messages();
-    dispatch_message(message);
+    if (!can_wait) return dispatch_message(message);
+    data_messages_.emplace_back(message);
+    data_message_cost_ += cost;
+    dispatch_data_messages();
   });
+}
+
+void BrowserSession::dispatch_data_messages() {
+  while (!data_messages_.empty() && state_ == State::kActive &&
+         (client_->member.has_current_roster() || now_ >= roster_deadline_)) {
+    const double cost = get_message_cost(data_messages_.front());
+    if (message_budget_.get_tokens(now_) < cost + kReservedMessageCost) return;
+    message_budget_.consume(now_, cost);
+    data_message_cost_ -= cost;
+    const std::string message = std::move(data_messages_.front());
+    data_messages_.pop_front();
+    dispatch_message(message);
+  }
 }
 
 void BrowserSession::dispatch_message(std::string_view message) {
@@ -245,6 +271,7 @@ void BrowserSession::resume_membership(const ResumeRequest& request, bool is_lea
   set_state(State::kActive);
   has_record_ = true;
   client_->member.postpone_record(now_ + kMembershipCheckDuration);
+  roster_deadline_ = now_ + kMembershipCheckDuration;
   ++resources_.resumption_count;
   reservation_.start(now_);
   if (media_.get_peer_connection().is_connected()) reservation_.note_connection(now_);
@@ -285,10 +312,11 @@ void BrowserSession::handle_request(const DataRequest& request) {
   require_state({State::kActive});
   for (const auto& [member_id, id] : request.received_ids)
     client_->core.confirm_data(member_id, id);
-  for (const auto& [id, payload, options, is_repeated] : request.messages) {
+  for (const auto& [origin, payload, options, is_repeated] : request.messages) {
     if (options.is_reliable && !is_repeated) client_->core.end_data_repetitions();
-    const ErrorCode error = client_->core.send_data(now_, as_bytes(payload), options, id).error;
-    if (error != ErrorCode::kOk && options.is_reliable) send_event(DataResultEvent{{id}, error});
+    const ErrorCode error = client_->core.send_data(now_, as_bytes(payload), options, origin).error;
+    if (error != ErrorCode::kOk && options.is_reliable)
+      send_event(DataResultEvent{{origin.id}, error});
   }
 }
 
@@ -303,7 +331,7 @@ void BrowserSession::handle_request(const LeaveRequest& request) {
   if (state_ == State::kLeaving) return;
   set_state(State::kLeaving);
   resources_.connections.mark_leaving(*this);
-  client_->member.leave_call(now_);
+  client_->member.leave_call(now_, request.awaits_data);
 }
 
 void BrowserSession::require_state(std::initializer_list<State> states) const {

@@ -15,6 +15,8 @@ constexpr int kMaxChangeBurst = 4;
 constexpr Duration kQualityInterval = 1s;
 // A record has several kilobytes, and changes with every member's tracks.
 constexpr Duration kMinRecordInterval = 1s;
+// Of a leave that waits for data messages.
+constexpr Duration kMaxLeaveDelay = 15s;
 // A shared screen sends nothing while it is static.
 constexpr std::string_view kScreenLabel = "screen";
 // Each change of the limit repeats the allocation of layers.
@@ -32,6 +34,8 @@ void CallMember::dispatch_events() {
   while (const std::optional<client::Event> event = core_.poll_event()) {
     if (const auto* packet = std::get_if<client::PacketEvent>(&*event)) {
       handle_packet(now_, packet->packet, packet->storage);
+    } else if (const auto* message = std::get_if<client::ReceivedData>(&*event)) {
+      deliver_data(*message);
     } else {
       client::dispatch_event(*event, *this);
     }
@@ -58,12 +62,28 @@ void CallMember::apply_state(TimePoint now, const StateRequest& state) {
   exchange_.apply_state(state);
 }
 
-void CallMember::leave_call(TimePoint now) {
+void CallMember::leave_call(TimePoint now, bool awaits_data) {
   // Sends the browser's last texts and receipts.
   exchange_.set_disconnected(true);
   handle_timeout(now);
   is_leaving_ = true;
-  core_.leave(now);
+  if (!awaits_data || core_.get_state() != MembershipState::kJoined) {
+    core_.leave(now);
+    return;
+  }
+  leave_deadline_ = now + kMaxLeaveDelay;
+  continue_leave();
+}
+
+void CallMember::continue_leave() {
+  // A client that rebuilds its connection leaves first, and then resumes the membership.
+  if (core_.get_state() != MembershipState::kJoined || core_.is_superseded()) {
+    leave_deadline_.reset();
+  } else if (now_ >= leave_deadline_ ||
+             now_ >= core_.get_data_progress_time() + client::kDataSilenceTimeout) {
+    leave_deadline_.reset();
+    core_.leave(now_);
+  }
 }
 
 void CallMember::converge_token(const StateRequest& state) {
@@ -122,6 +142,7 @@ void CallMember::handle_timeout(TimePoint now) {
   if (core_.get_state() == MembershipState::kJoined) exchange_browser_data();
   if (layer_count_ != video_.get_layer_count()) converge_video_preferences();
   if (now >= core_.get_next_deadline()) core_.handle_timeout(now);
+  if (leave_deadline_) continue_leave();
   dispatch_events();
   const auto can_report = [&] {
     return core_.get_state() == MembershipState::kJoined && !handler_.is_backlogged();
@@ -220,7 +241,7 @@ void CallMember::report_participants() {
           ? kAllSources
           : membership::Member{.grants = own->grants, .muted_sources = own->muted_sources}
                 .get_blocked_sources(),
-      core_.get_roster().metadata});
+      core_.get_roster().metadata, to_integer(core_.find_directory_roster()->members.back().id)});
 }
 
 uint32_t CallMember::get_highest_member_id() const {
@@ -438,7 +459,8 @@ void CallMember::on_keyframe_request(uint8_t track_id) {
     local_tracks_.get_connection().request_keyframe(now_, layer->mid, layer->index);
 }
 
-void CallMember::on_data(const DataMessage& message) {
+void CallMember::deliver_data(const client::ReceivedData& message) {
+  if (message.follows_gap) handler_.send_record(core_.export_state());
   if (message.is_reliable || !handler_.is_backlogged()) handler_.send_event(DataEvent{message});
 }
 

@@ -28,6 +28,8 @@ class CallMember final : private Listener {
     virtual void handle_left() = 0;
     // `state` is a new result of ClientCore::export_state.
     virtual void handle_state(const std::string& state) = 0;
+    // The same, but the record's expiry stays.
+    virtual void send_record(const std::string& state) = 0;
     // After a fatal error, the browser is no member.
     virtual void send_error(const SignalingError& error, std::string_view request_type,
                             bool is_fatal) = 0;
@@ -58,9 +60,17 @@ class CallMember final : private Listener {
   // Tells the other browsers whether this one is still heard.
   void set_disconnected(bool is_disconnected) { exchange_.set_disconnected(is_disconnected); }
   // Tells the other browsers at once, and asks the directory, which may take long.
-  void leave_call(TimePoint now);
+  // See LeaveRequest for `awaits_data`.
+  void leave_call(TimePoint now, bool awaits_data);
+  // Whether the leave waits for data messages.
+  bool is_leave_postponed() const { return leave_deadline_.has_value(); }
   // Calls Handler::handle_state no earlier than `time`.
   void postpone_record(TimePoint time) { first_record_time_ = time; }
+
+  // Whether the core knows every member that the browser does. A resumed one may not yet.
+  bool has_current_roster() const {
+    return !desired_state_ || core_.get_roster().version >= desired_state_->roster_version;
+  }
 
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const;
@@ -74,12 +84,13 @@ class CallMember final : private Listener {
   void on_track_event(TrackEvent event, const TrackInfo& track) override;
   void on_keyframe_request(uint8_t track_id) override;
   void on_target_bit_rate(uint64_t bits_per_second) override;
-  void on_data(const DataMessage& message) override;
   void on_data_result(const DataResult& result) override {
     handler_.send_event(DataResultEvent{result});
   }
 
   void dispatch_events();
+  void continue_leave();
+  void deliver_data(const client::ReceivedData& message);
 
   void converge_token(const StateRequest& state);
   void converge_source_filter();
@@ -114,6 +125,8 @@ class CallMember final : private Listener {
   uint32_t member_id_ = 0;
   bool is_joined_ = false;
   bool is_leaving_ = false;
+  // Of a postponed leave.
+  std::optional<TimePoint> leave_deadline_;
   RemoteTracks remote_tracks_;
   SpeakerDetector speaker_detector_;
   QualityMeter quality_meter_;

@@ -185,16 +185,19 @@ DataRequest read_data(const json& message) {
   for (const json& entry : get_list(message, "messages", kMaxMessagesPerDataRequest)) {
     const std::set<std::string> recipients =
         read_set<std::string>(entry, "recipients", kMaxDataRecipientCount);
-    OutgoingData& data =
-        request.messages.emplace_back(OutgoingData{read_integer<uint64_t>(entry, "id", 0)});
+    const std::set<std::string> expected = read_set<std::string>(entry, "expected", kMaxCallSize);
+    OutgoingData& data = request.messages.emplace_back(
+        OutgoingData{{read_integer<uint64_t>(entry, "id", 0),
+                      read_integer<uint32_t>(entry, "last_member_id", UINT32_MAX),
+                      {expected.begin(), expected.end()}}});
     data.options = {read_limited_text(entry, "topic", kMaxDataTopicBytes),
                     {recipients.begin(), recipients.end()},
-                    data.id != 0};
+                    data.origin.id != 0};
     data.is_repeated = read_flag(entry, "repeated", false);
     if (!absl::Base64Unescape(read_text(entry, "payload"), &data.payload))
       throw SignalingError("invalid_message", "expected a field \"payload\" in base64");
   }
-  for (const json& entry : get_list(message, "confirmations", kMaxCallSize))
+  for (const json& entry : get_list(message, "confirmations", kMaxMessagesPerDataRequest))
     request.received_ids[read_integer<uint32_t>(entry, "member_id")] =
         read_integer<uint64_t>(entry, "id");
   return request;

@@ -166,6 +166,7 @@ json describe(const GrantsEvent& event) {
 json describe(const ParticipantsEvent& event) {
   json message = {{"type", "participants"},
                   {"roster_version", event.roster_version},
+                  {"last_member_id", event.last_member_id},
                   {"participants", describe_list(event.participants)}};
   add_room_state(event.own_profile, event.own_muted_sources, message);
   if (!event.call_metadata.empty()) message["call_metadata"] = event.call_metadata;
@@ -220,13 +221,15 @@ json describe(const PartitionedEvent& event) {
 }
 
 json describe(const DataEvent& event) {
-  const DataMessage& message = event.message;
-  return {{"type", "data"},
-          {"member_id", message.sender_id},
-          {"identity", message.sender_identity},
-          {"id", message.is_reliable ? message.message_id : 0},
-          {"topic", message.topic},
-          {"payload", absl::Base64Escape(std::string(as_text(message.payload)))}};
+  const client::ReceivedData& message = event.message;
+  json fields = {{"type", "data"},
+                 {"member_id", message.sender_id},
+                 {"identity", message.sender_identity},
+                 {"id", message.is_reliable ? message.message_id : 0},
+                 {"topic", message.topic},
+                 {"payload", absl::Base64Escape(std::string(as_text(message.payload)))}};
+  if (message.sender_id == 0) fields["backend_id"] = fmt::format("{:x}", message.backend_id);
+  return fields;
 }
 
 json describe(const DataResultEvent& event) {
@@ -307,6 +310,10 @@ void JsonSignaling::handle_message(TimePoint /*now*/, std::string_view message, 
 
 bool JsonSignaling::concerns_pending_join(std::string_view message) const {
   return gateway::concerns_pending_join(message);
+}
+
+bool JsonSignaling::can_wait(std::string_view message) const {
+  return message.starts_with(R"({"type":"data",)");
 }
 
 void JsonSignaling::handle_event(TimePoint /*now*/, const Event& event) {

@@ -20,6 +20,7 @@ class JsonSignaling final : public SignalingSession {
   void handle_message(TimePoint now, std::string_view message, bool is_authorized,
                       std::string& type) override;
   bool concerns_pending_join(std::string_view message) const override;
+  bool can_wait(std::string_view message) const override;
   void handle_event(TimePoint now, const Event& event) override;
 };
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "client/common/event.h"
 #include "cluster/cluster_config.h"
 #include "gateway/turn_access.h"
 #include "listcast/types.h"
@@ -152,6 +153,8 @@ struct ParticipantsEvent {
   // Those that the backend has muted, or that the browser's grants exclude.
   SourceMask own_muted_sources = 0;
   std::string call_metadata;
+  // The highest in the roster, hidden members included.
+  uint32_t last_member_id = 0;
 
   bool operator==(const ParticipantsEvent&) const = default;
 };
@@ -250,7 +253,7 @@ struct PartitionedEvent {
 
 // With ClientCore::confirm_data, the session confirms a reliable one once the browser has it.
 struct DataEvent {
-  const DataMessage& message;
+  const client::ReceivedData& message;
 };
 
 struct DataResultEvent {

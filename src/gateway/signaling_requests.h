@@ -134,8 +134,7 @@ struct StateRequest {
 };
 
 struct OutgoingData {
-  // Of a reliable message. See ClientCore::send_data.
-  uint64_t id = 0;
+  client::DataOrigin origin;
   std::string payload;
   DataOptions options;
   // The browser has passed it to an earlier gateway too.
@@ -161,6 +160,8 @@ struct HeartbeatRequest {
 struct LeaveRequest {
   // Names the membership on a connection that is not active.
   std::optional<ResumeRequest> resumption;
+  // The browser gets no outcomes, so the leave follows its reliable messages.
+  bool awaits_data = false;
 };
 
 using Request =

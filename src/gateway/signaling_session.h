@@ -48,6 +48,8 @@ class SignalingSession {
                               std::string& type) = 0;
   // While a join is pending, other messages wait unread. It must take constant time.
   virtual bool concerns_pending_join(std::string_view /*message*/) const { return false; }
+  // Whether `message` has data messages, which others may overtake. It must take constant time.
+  virtual bool can_wait(std::string_view /*message*/) const { return false; }
   // Whether the browser has a connection of ConnectionRole::kUplink. It is constant.
   virtual bool has_uplink_connection() const { return false; }
   virtual void handle_event(TimePoint now, const Event& event) = 0;

@@ -52,6 +52,14 @@ void DirectoryClient::set_track_source(TrackSummarySource source) {
   session_->track_source_ = std::move(source);
 }
 
+void DirectoryClient::confirm_backend_message(TimePoint now, uint64_t id) {
+  session_->confirm_message(now, id);
+}
+
+void DirectoryClient::forget_backend_message(uint64_t id) {
+  session_->message_ranks_.erase(id);
+}
+
 void DirectoryClient::set_locators(TimePoint now, const Locators& locators) {
   session_->set_locators(now, locators);
 }

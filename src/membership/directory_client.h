@@ -33,8 +33,11 @@ struct MemberRemoved {
 // Two of the watched replicas, or all, have not answered for 25 s. Send something to every other
 // member, so that their polls keep this one from expiring.
 struct DirectoryUnreachable {};
-// A data message from the backend, reported once.
+// A data message from the backend, reported once. See DirectoryClient::confirm_backend_message.
 struct BackendMessage {
+  uint64_t id = 0;
+  // How long ago the backend first sent it, without the time in transit.
+  Duration age{};
   std::string topic;
   std::string payload;
 };
@@ -117,6 +120,10 @@ class DirectoryClient {
   RequestId update_profile(TimePoint now, const ProfileUpdate& update);
   // `source` answers a replica that asks for the member's tracks, on behalf of the backend.
   void set_track_source(TrackSummarySource source);
+  // Tells the backend that the member's endpoint has the BackendMessage with `id`.
+  void confirm_backend_message(TimePoint now, uint64_t id);
+  // The endpoint does not get that message. A repetition is reported again.
+  void forget_backend_message(uint64_t id);
 
   // Updates the directory's copy later, coalesced and with jitter, so that a relay or site failure
   // causes no burst. Tell current members in-band. `locators.version` must increase.

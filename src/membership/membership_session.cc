@@ -28,6 +28,8 @@ constexpr Duration kMaxRotationDelay = 60s;
 constexpr Duration kUnreachableReportInterval = 25s;
 // A backend message is repeated for 2 s, so this allows for 2,000 per second.
 constexpr size_t kMaxMessageIdCount = 4096;
+// Further backend messages are ignored, and their replicas repeat them.
+constexpr size_t kMaxUnconfirmedMessageCount = 128;
 
 // See RequestTracker::release_held_requests.
 bool is_serialized(std::optional<Operation> operation) {
@@ -521,18 +523,30 @@ void MembershipSession::handle_response(TimePoint now, size_t rank,
   acknowledgement.set_lists_tracks(response.requests_tracks());
   if (response.requests_tracks() && track_source_)
     encode_tracks(track_source_(), *acknowledgement.mutable_tracks());
-  if (response.has_backend_message()) {
+  if (response.has_backend_message() && report_message(rank, response.backend_message()))
     acknowledgement.set_backend_message_id(response.backend_message().id());
-    report_message(response.backend_message());
-  }
   connections_.send_request(now, rank, acknowledgement);
 }
 
-void MembershipSession::report_message(const proto::BackendMessage& message) {
-  if (std::ranges::count(message_ids_, message.id()) > 0) return;
+bool MembershipSession::report_message(size_t rank, const proto::BackendMessage& message) {
+  if (std::ranges::count(message_ids_, message.id()) > 0) return true;
+  if (!message_ranks_.contains(message.id())) {
+    if (message_ranks_.size() == kMaxUnconfirmedMessageCount) return false;
+    events_.emplace_back(
+        BackendMessage{message.id(), 1ms * message.age_ms(), message.topic(), message.payload()});
+  }
+  message_ranks_[message.id()].insert(rank);
+  return false;
+}
+
+void MembershipSession::confirm_message(TimePoint now, uint64_t id) {
+  const auto entry = message_ranks_.extract(id);
+  if (!entry || state_ != State::kMember) return;
   if (message_ids_.size() == kMaxMessageIdCount) message_ids_.erase(message_ids_.begin());
-  message_ids_.push_back(message.id());
-  events_.emplace_back(BackendMessage{message.topic(), message.payload()});
+  message_ids_.push_back(id);
+  proto::Request acknowledgement = make_request(proto::Request::ACKNOWLEDGE);
+  acknowledgement.set_backend_message_id(id);
+  for (const size_t rank : entry.mapped()) connections_.send_request(now, rank, acknowledgement);
 }
 
 // A recovered replica checks the token only of an incarnation that it does not know, and one

@@ -59,8 +59,10 @@ class MembershipSession final : ReplicaConnections::Listener, RequestTracker::Li
   // A token refresh or a profile update was added, or has ended.
   void release_next_request(TimePoint now);
 
+  // Returns whether the endpoint has confirmed `message`, which `rank` has pushed.
+  bool report_message(size_t rank, const proto::BackendMessage& message);
+  void confirm_message(TimePoint now, uint64_t id);
   // Ends the incarnation and resolves its pending requests.
-  void report_message(const proto::BackendMessage& message);
   void finish_membership(TimePoint now);
   void handle_removal(TimePoint now, RemovalReason reason, RosterVersion version,
                       const Roster& latest_roster);
@@ -127,8 +129,10 @@ class MembershipSession final : ReplicaConnections::Listener, RequestTracker::Li
   Locators locators_;
   TimePoint locator_refresh_time_ = kNever;
   TrackSummarySource track_source_;
-  // Of the latest backend messages, the oldest first.
+  // Of the latest confirmed backend messages, the oldest first.
   std::vector<uint64_t> message_ids_;
+  // By the id of an unconfirmed one, the replicas that have pushed it.
+  std::map<uint64_t, std::set<size_t>> message_ranks_;
   HeardMemberSource heard_member_source_;
   TimePoint unreachable_report_time_ = kNever;
 };

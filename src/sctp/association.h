@@ -47,6 +47,13 @@ class Association {
   std::optional<Message> receive_message();
   // See Receiver.
   void hold_messages(uint64_t position);
+  void hold_partial_messages() {
+    if (receiver_) receiver_->hold_partial_messages();
+  }
+  bool has_split_message() const { return receiver_ && receiver_->has_split_message(); }
+  uint64_t get_acknowledged_position() const {
+    return receiver_ ? receiver_->get_acknowledged_position() : 0;
+  }
   bool has_gap_blocks() const { return receiver_ && receiver_->has_gap_blocks(); }
   bool take_loss() { return receiver_ && receiver_->take_loss(); }
   // Of the reliable messages, which are acknowledged in the order of send_message.

@@ -100,7 +100,9 @@ std::optional<Message> Receiver::take_message() {
     }
     if ((flags & kEndFlag) == 0) continue;
     std::optional<Message> result = std::exchange(partial_message_, std::nullopt);
-    if (result && !is_taken && result->payload.size() <= max_message_size_) return result;
+    if (!result || is_taken) continue;
+    if (result->payload.size() <= max_message_size_) return result;
+    has_loss_ |= result->is_reliable;
   }
   while (!unordered_positions_.empty()) {
     Fragment& fragment = fragments_.at(unordered_positions_.front());
@@ -132,8 +134,9 @@ uint64_t Receiver::get_released_position() const {
 TimePoint Receiver::get_next_deadline() const {
   if (held_position_ == 0) return kNever;
   if (needs_repetition_ || get_released_position() > acknowledged_position_) return {};
-  const bool is_within_message =
-      read_position_ > acknowledged_position_ && held_position_ > read_position_;
+  const bool is_within_message = read_position_ > acknowledged_position_ &&
+                                 held_position_ > read_position_ &&
+                                 (!holds_partial_messages_ || has_split_message());
   return is_within_message ? activity_time_ + kPartialAcknowledgementDelay : kNever;
 }
 

@@ -27,7 +27,7 @@ struct Message {
 // block, so only bulk data gets those (journal/data-messages.md). Sans-I/O.
 class Receiver {
  public:
-  // Longer messages than `max_message_size` are dropped.
+  // Longer messages than `max_message_size` are dropped. See take_loss.
   Receiver(uint32_t initial_tsn, size_t max_message_size)
       : initial_tsn_(initial_tsn), max_message_size_(max_message_size) {}
 
@@ -39,11 +39,20 @@ class Receiver {
   std::optional<Message> take_message();
   // Messages from `position` on stay unacknowledged. UINT64_MAX holds none, and 0 ends all SACKs.
   void hold_messages(uint64_t position) { held_position_ = position; }
+  // From now on, the beginning of a message above the peer's congestion window stays
+  // unacknowledged too, so that the rest of it goes to the next endpoint.
+  void hold_partial_messages() { holds_partial_messages_ = true; }
+  // Whether the peer has forgotten the beginning of a reliable message that is still arriving.
+  bool has_split_message() const {
+    return partial_message_ && partial_message_->is_reliable &&
+           partial_message_->position <= acknowledged_position_;
+  }
   // Returns the values of the SACKs that are due.
   std::vector<std::vector<uint32_t>> take_acknowledgements(TimePoint now);
   // Of take_acknowledgements.
   TimePoint get_next_deadline() const;
-  // Returns whether a reliable message was dropped because an earlier endpoint has its beginning.
+  // Returns whether a reliable message was dropped because it is too long, or because an earlier
+  // endpoint has its beginning.
   bool take_loss() { return std::exchange(has_loss_, false); }
 
   // While this holds, or is about to, no other endpoint can continue the association.
@@ -87,6 +96,7 @@ class Receiver {
   bool is_synchronized_ = true;
   bool needs_repetition_ = false;
   bool has_loss_ = false;
+  bool holds_partial_messages_ = false;
   // Of the last chunk or SACK.
   TimePoint activity_time_;
   // Of the first chunk that has arrived since the last one was read.

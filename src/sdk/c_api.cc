@@ -394,6 +394,10 @@ ListcastStatus listcast_request_keyframe(ListcastClient* client, uint32_t sender
   });
 }
 
+ListcastStatus listcast_set_data_paused(ListcastClient* client, bool is_paused) {
+  return convert_exceptions([&] { get_client(client).set_data_paused(is_paused); });
+}
+
 ListcastStatus listcast_set_repair_timeout(ListcastClient* client, uint32_t sender_id,
                                            uint8_t track_id, uint32_t timeout_ms) {
   return convert_exceptions([&] {

@@ -118,7 +118,12 @@ SendResult Client::send(uint8_t track_id, std::span<const uint8_t> payload, Pack
 }
 
 DataSendResult Client::send_data(std::span<const uint8_t> payload, const DataOptions& options) {
-  return call_core(*driver_, *hosted_, &ClientCore::send_data, payload, options, 0);
+  return call_core(*driver_, *hosted_, &ClientCore::send_data, payload, options,
+                   client::DataOrigin{});
+}
+
+void Client::set_data_paused(bool is_paused) {
+  call_core(*driver_, *hosted_, &ClientCore::set_data_paused, is_paused);
 }
 
 ErrorCode Client::request_keyframe(uint32_t sender_id, uint8_t track_id) {

@@ -167,7 +167,8 @@ HostedClient& Driver::create_client(const ClientOptions& options, Listener& list
   // A context without clients follows no changes, so its list may lack a new site.
   if (clients_.empty() && !options.site.empty() && !view->topology.find_site(options.site))
     refresh_list();
-  client::ClientOptions core_options{.topology = {view, &view->topology}, .token = options.token};
+  client::ClientOptions core_options{
+      .topology = {view, &view->topology}, .token = options.token, .confirms_data = true};
   core_options.clock_id = io::read_clock_id();
   core_options.audio_duplication = options.audio_duplication;
   if (options.max_direct_bit_rate == 0) throw std::invalid_argument("max_direct_bit_rate is 0");

@@ -184,6 +184,10 @@ ClientNetwork::DatagramHandler HostedClient::create_datagram_handler(Lock& lock)
 
 void HostedClient::dispatch_events(Lock& lock, TimePoint start_time) {
   while (std::optional<client::Event> event = core_.poll_event()) {
+    // With a listener, the callback is certain. It may leave the call, which sends confirmations.
+    const auto* message = std::get_if<client::ReceivedData>(&*event);
+    if (message != nullptr && message->is_reliable && listener_ != nullptr)
+      core_.confirm_data(message->sender_id, message->message_id);
     // A rejoin during the callback, by any thread, frees the core's copy.
     if (auto* packet = std::get_if<client::PacketEvent>(&*event)) {
       packet->packet.sender_identity = sender_identity_ = packet->packet.sender_identity;

@@ -77,7 +77,7 @@ std::string PeerConnection::apply_offer(const Offer& offer,
   for (size_t index = 0; index < answers.size() && options.accepts_data_channels; ++index) {
     const MediaSection& section = offer.sections[index];
     if (section.first_format == "webrtc-datachannel" && !section.is_stopped)
-      answers[index].max_message_size = kMaxDataBytes;
+      answers[index].max_message_size = kMaxDataChannelMessageBytes;
   }
   awaits_answer_ = options.is_local_offer;
   return format_answer(offer, answers, local_transport_, ++answer_version_, options.is_local_offer);

@@ -14,6 +14,9 @@
 
 namespace listcast::webrtc {
 
+// A data message of the largest size, with its topic, its recipients and their encoding.
+inline constexpr size_t kMaxDataChannelMessageBytes = 2 * kMaxDataBytes + 4096;
+
 // A track of another member. A simulcast group has the id of its lowest layer.
 struct SourceId {
   uint32_t member_id = 0;

@@ -274,3 +274,13 @@ def test_path_with_truncated_utf8_is_not_found(cluster: Cluster) -> None:
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     with pytest.raises(urllib.error.HTTPError, match="404"):
         opener.open(cluster.get_gateway_url(FIRST) + "/a%C3", timeout=TIMEOUT_SECONDS)
+
+
+def test_data_above_the_message_rate_waits(cluster: Cluster) -> None:
+    """A WebSocket that has stalled delivers the batches of several seconds at once."""
+    ann = Connection(cluster, FIRST, "join", token=cluster.create_token("burst", "ann"))
+    ann.read_message("joined")
+    for message_id in range(1, 301):
+        batch = {"type": "data", "messages": [{"id": message_id, "payload": ""}]}
+        ann.socket.send(json.dumps(batch, separators=(",", ":")))
+    assert [ann.read_message("data_result")["id"] for _ in range(300)] == list(range(1, 301))

@@ -472,3 +472,62 @@ def test_source_filter_refuses_a_single_string(cluster: Cluster, context: listca
     with pytest.raises(listcast.ListcastError, match="identities") as error:
         ann.set_source_filter("bob")
     assert error.value.code == listcast.ErrorCode.INVALID_ARGUMENT
+
+
+def list_confirmed_ids(sender: listcast.Client, count: int) -> list[int]:
+    results = [sender.read_event(listcast.DataResult, timeout=20) for _ in range(count)]
+    return [result.message_id for result in results if not result.unconfirmed_recipients]
+
+
+def test_full_queue_stops_reliable_messages_and_drops_none(
+    cluster: Cluster, context: listcast.Context, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(_event_queue, "MAX_EVENT_COUNT", 20)
+    bob = join_call(cluster, context, "full", "bob")
+    events: list[listcast.Event] = []
+    ann = listcast.Client(context, cluster.create_token("full", "ann"), on_event=events.append)
+    ann.join().wait(TIMEOUT_SECONDS)
+
+    def count_results() -> int:
+        return sum(isinstance(event, listcast.DataResult) for event in list(events))
+
+    ids = [ann.send_data(b"x") for _ in range(200)]
+    wait_until(lambda: count_results() >= 50)
+    time.sleep(0.5)
+    assert count_results() <= 60
+    assert [bob.read_event(listcast.DataMessage, timeout=5).message_id for _ in ids] == ids
+    wait_until(lambda: count_results() == len(ids))
+
+
+@pytest.mark.parametrize("is_filter", [False, True], ids=["leave", "filter"])
+def test_confirmed_messages_stay_in_the_queue(
+    cluster: Cluster, context: listcast.Context, is_filter: bool
+) -> None:
+    bob, ann = (join_call(cluster, context, f"kept-{is_filter}", name) for name in ("bob", "ann"))
+    message_id = ann.send_data(b"x")
+    assert list_confirmed_ids(ann, 1) == [message_id]
+    (bob.leave_source("ann") if is_filter else bob.leave()).wait(TIMEOUT_SECONDS)
+    assert bob.read_event(listcast.DataMessage, timeout=0).message_id == message_id
+
+
+def test_client_that_is_closed_confirms_only_what_its_handler_got(
+    cluster: Cluster, context: listcast.Context
+) -> None:
+    received_ids: list[int] = []
+
+    def handle_event(event: listcast.Event) -> None:
+        if isinstance(event, listcast.DataMessage):
+            received_ids.append(event.message_id)
+            # The later messages arrive meanwhile, and `close` waits for this handler.
+            time.sleep(0.3 if len(received_ids) == 2 else 0)
+
+    with listcast.Context(cluster.cluster_file) as other_context:
+        token = cluster.create_token("closed", "bob")
+        bob = listcast.Client(other_context, token, on_event=handle_event)
+        bob.join().wait(TIMEOUT_SECONDS)
+        ann = join_call(cluster, context, "closed", "ann")
+        for _ in range(60):
+            ann.send_data(b"x")
+        wait_until(lambda: len(received_ids) >= 2)
+        bob.close()
+        assert set(list_confirmed_ids(ann, 60)) <= set(received_ids)

@@ -251,9 +251,11 @@ def test_backend_messages_reach_their_recipients_in_order(deployment):
                for identity, received in events.items()]
     sid = deployment.call_sdk("getParticipant", "news", "bob")["sid"]
     deployment.call_sdk("sendText", "news", "x" * 16384, {"topic": "all"})
-    deployment.call_sdk("sendText", "news", "a", {"destinationIdentities": ["ann", "nobody"]})
+    with pytest.raises(ServiceError, match="not_found.*except nobody"):
+        deployment.call_sdk("sendText", "news", "a", {"destinationIdentities": ["ann", "nobody"]})
     deployment.call_sdk("sendText", "news", "b", {"destinationSids": [sid]})
-    deployment.call_sdk("sendText", "news", "none", {"destinationSids": ["PA_none"]})
+    with pytest.raises(ServiceError, match="not_found.*except PA_none"):
+        deployment.call_sdk("sendText", "news", "none", {"destinationSids": ["PA_none"]})
     with pytest.raises(ServiceError, match="invalid_argument.*16385"):
         deployment.call_sdk("sendText", "news", "x" * 16385, {})
     arguments = ("call", "send", "news", "é", "--topic=end", "--to=ann", "--to=bob", "--to=cat")

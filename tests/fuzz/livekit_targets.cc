@@ -187,9 +187,9 @@ void receive_data_frames(ByteView input) {
     sender.poll_frame(now, 10ms);
     frame.has_lossy() ? receiver.handle_fragment(frame.lossy())
                       : receiver.handle_fragment(frame.reliable());
+    while (receiver.has_message(/*is_reliable=*/false)) receiver.take_message(false);
     while (receiver.has_message()) {
       const DataMessage message = receiver.take_message();
-      if (!message.is_reliable) continue;
       check_property(message.message_id > std::exchange(last_id, message.message_id),
                      "ids increase");
       if (last_id % 2 == 0) receiver.confirm_message(last_id);

@@ -20,6 +20,7 @@ import { UplinkProber } from "./uplink_prober.js";
 const SHORT_JOIN_TIMEOUT_MS = 1000;
 // For this long, a change of the receivers waits for the pending answer.
 const ANSWER_TIMEOUT_MS = 1000;
+const MAX_BUFFERED_BYTES = 64 * 1024;
 // With these the directory orders the page's joins, whichever gateways pass them on and when.
 const PAGE_ID = 1 + Math.floor(Math.random() * (2 ** 32 - 1));
 let joinCount = 0;
@@ -109,6 +110,11 @@ export class GatewayConnection {
 
   isOpen(): boolean {
     return this.socket?.readyState === WebSocket.OPEN;
+  }
+
+  /** Whether a further batch of data would delay the signaling. */
+  isCongested(): boolean {
+    return (this.socket?.bufferedAmount ?? 0) > MAX_BUFFERED_BYTES;
   }
 
   /** Whether no offer is pending. */

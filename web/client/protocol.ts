@@ -114,9 +114,14 @@ export interface OutgoingData {
   recipients: string[];
   payload: string;
   repeated?: boolean;
+  /** After a resumption, these two name the members at the time of `sendData`. */
+  last_member_id?: number;
+  expected?: string[];
 }
 
-export interface IncomingData extends Omit<OutgoingData, "recipients" | "repeated"> {
+export interface IncomingData extends Pick<OutgoingData, "id" | "topic" | "payload"> {
+  /** Of a message from the backend. Unlike `id`, it is the same at every gateway. */
+  backend_id?: string;
   member_id: number;
   identity: string;
 }
@@ -153,6 +158,7 @@ export type GatewayMessage =
       roster_version: number;
       participants: ParticipantDescription[];
       call_metadata?: string;
+      last_member_id?: number;
     } & RoomState)
   | { type: "layer_demand"; publications: { mid: string; needed_layers: boolean[] }[] }
   | { type: "speakers"; member_ids: number[] }

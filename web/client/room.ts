@@ -248,7 +248,9 @@ export class Room extends Emitter<RoomEvents> {
   }
 
   private createDataMessages(): DataMessages {
-    return new DataMessages((message) => this.joinedConnection?.sendMessage(message) ?? false);
+    return new DataMessages(
+      (message) => !this.joinedConnection?.isCongested() && !!this.joinedConnection?.sendMessage(message),
+    );
   }
 
   private sendData(payload: Uint8Array, options: DataOptions): Promise<DataReceipt> {
@@ -348,6 +350,7 @@ export class Room extends Emitter<RoomEvents> {
       case "participants":
         if (message.roster_version < this.rosterVersion) return;
         this.rosterVersion = message.roster_version;
+        this.data.setMembers(message.participants.map(({ identity }) => identity), message.last_member_id);
         if (this.state === "connecting") {
           this.state = "connected";
           this.emit("connected");

@@ -46,9 +46,37 @@ struct PeerData {
   std::optional<std::string> data;
 };
 
+// A recipient without progress for this long is silent rather than slow. It exceeds a browser's
+// move, and a retransmission on a slow link.
+inline constexpr Duration kDataSilenceTimeout = 2s;
+
+// A data message, with what a driver needs that passes it on to a browser.
+struct ReceivedData : DataMessage {
+  // Of a message from the backend. Unlike `message_id`, it is the same in every epoch.
+  uint64_t backend_id = 0;
+  // See DataOrigin.
+  bool is_from_agent = false;
+  // The endpoint lacks an earlier message of the sender. It needs a new result of
+  // ClientCore::export_state before this one, or a successor could take that for a repetition.
+  bool follows_gap = false;
+};
+
+// What a driver that numbers its endpoint's messages knows about one.
+struct DataOrigin {
+  // Of a reliable message. It increases, and stays the same if the message is repeated after a
+  // resumption. With 0, the core numbers the message.
+  uint64_t id = 0;
+  // Members with a higher id have joined after the first send, and are no recipients.
+  uint32_t last_member_id = UINT32_MAX;
+  // The recipients of the first send. Those that are no members any more are unconfirmed.
+  std::vector<std::string> expected_identities;
+  // See auth::TokenClaims. The core sets it.
+  bool is_from_agent = false;
+};
+
 using Event =
     std::variant<PacketEvent, Gap, RequestResult, RosterInfo, RemovalReason, TrackChange,
-                 KeyframeRequest, TargetBitRate, TransportStatus, DataMessage, DataResult>;
+                 KeyframeRequest, TargetBitRate, TransportStatus, ReceivedData, DataResult>;
 
 // Derives the count from the range, and leaves sender_identity empty.
 Gap make_gap(uint32_t sender_id, uint8_t track_id, uint64_t first_sequence, uint64_t next_sequence,

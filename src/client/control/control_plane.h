@@ -88,7 +88,7 @@ class ControlPlane {
   std::optional<uint32_t> published_primary_;
   RemovedMembers removed_members_;
   PeerDataExchange peer_data_{peers_, router_};
-  DataExchange data_{peers_, router_};
+  DataExchange data_{peers_, attachments_, router_, directory_};
   uint64_t first_version_ = 0;
   // The PeerState for members that the roster lacks. Empty unless this member has resumed.
   std::string introduction_state_;

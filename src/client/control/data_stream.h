@@ -7,8 +7,9 @@
 #include <optional>
 
 #include "base/time.h"
+#include "client/common/event.h"
 #include "client/control/data.pb.h"
-#include "listcast/types.h"
+#include "client/control/data_window.h"
 
 namespace listcast::client {
 
@@ -29,26 +30,41 @@ struct OutgoingData {
 
 class DataSender {
  public:
+  struct Progress {
+    std::vector<uint64_t> confirmed_ids;
+    std::optional<DataCongestionWindow::Sample> sample;
+  };
+
   explicit DataSender(uint64_t first_number)
-      : window_start_(first_number), received_end_(first_number), next_number_(first_number) {}
+      : window_start_(first_number), received_end_(first_number) {}
 
   void push_message(TimePoint now, std::shared_ptr<const OutgoingData> message, bool is_reliable);
-  // Returns the ids of the messages that `acknowledgement` confirms.
-  std::vector<uint64_t> handle_acknowledgement(TimePoint now,
-                                               const proto::DataAcknowledgement& acknowledgement);
+  Progress handle_acknowledgement(TimePoint now, const proto::DataAcknowledgement& acknowledgement);
   // Gives up all messages, and returns the ids of the reliable ones.
   std::vector<uint64_t> abandon_messages();
+  // The receiver was meant to get that message, which was never pushed.
+  void skip_message(uint64_t message_id) { abandoned_id_ = std::max(abandoned_id_, message_id); }
   // `epoch` is that of the receiver's state. It applies only while nothing is unconfirmed.
   void observe_epoch(uint64_t epoch);
   uint64_t get_receiver_epoch() const { return receiver_epoch_; }
   // Ends the current timeout, and the backoff.
   void restart_retransmission();
-  // Returns the next fragment. Reliable and lossy ones alternate.
-  std::optional<proto::DataFrame> poll_frame(TimePoint now, Duration round_trip_time);
+  // Returns the next fragment. Reliable and lossy ones alternate. `has_room` is whether the
+  // congestion window admits a further reliable one.
+  std::optional<proto::DataFrame> poll_frame(TimePoint now, Duration round_trip_time,
+                                             bool has_room = true);
   // Of poll_frame. A value in the past means that a frame is ready.
-  TimePoint get_next_deadline() const;
-  // When the receiver has confirmed nothing for kDataConfirmationTimeout.
+  TimePoint get_next_deadline(bool has_room = true) const;
+  // Since when the receiver has made no progress, or kNever if it owes none.
+  TimePoint get_silence_start() const { return silence_start_; }
+  // When the receiver has been silent on the current messages for kDataConfirmationTimeout.
   TimePoint get_expiry() const;
+  // Whether a reliable message up to `message_id` is unconfirmed.
+  bool awaits_message(uint64_t message_id) const {
+    return !reliable_messages_.empty() && reliable_messages_.front().data->message_id <= message_id;
+  }
+  // Of the reliable fragments that have not arrived. It is 0 after their timeout.
+  size_t get_transit_size() const { return attempt_count_ > 0 ? 0 : transit_size_; }
 
  private:
   struct ReliableMessage {
@@ -63,8 +79,18 @@ class DataSender {
     uint32_t next_index = 0;
   };
 
+  struct SentFragment {
+    TimePoint send_time;
+    size_t size = 0;
+  };
+
   uint64_t get_window_end() const;
-  std::optional<proto::DataFrame> poll_reliable_frame(TimePoint now, Duration round_trip_time);
+  uint64_t get_next_number() const { return received_end_ + sent_fragments_.size(); }
+  bool has_new_fragment() const;
+  void forget_sent_fragments();
+  std::optional<DataCongestionWindow::Sample> advance_received_end(uint64_t number);
+  std::optional<proto::DataFrame> poll_reliable_frame(TimePoint now, Duration round_trip_time,
+                                                      bool has_room);
   std::optional<proto::DataFrame> poll_lossy_frame(TimePoint now);
 
   // Unconfirmed. The first one starts at window_start_.
@@ -72,56 +98,74 @@ class DataSender {
   std::deque<LossyMessage> lossy_messages_;
   uint64_t window_start_;
   uint64_t received_end_;
-  uint64_t next_number_;
+  // Those from received_end_ on, and the sum of their sizes.
+  std::deque<SentFragment> sent_fragments_;
+  size_t transit_size_ = 0;
+  uint64_t abandoned_id_ = 0;
+  uint64_t receiver_confirmed_count_ = 0;
   uint64_t receiver_epoch_ = 0;
-  // When the receiver last confirmed a message, or else when the first one was pushed.
-  TimePoint confirmation_time_;
+  TimePoint silence_start_ = kNever;
+  // When reliable_messages_ last became non-empty.
+  TimePoint push_time_;
   // When the current timeout has started.
   TimePoint activity_time_;
   Duration retransmission_timeout_{};
   Duration initial_timeout_{};
   // The timeouts since the last useful acknowledgement.
   uint32_t attempt_count_ = 0;
+  // Whether the latest request had the first missing fragment.
+  bool has_repeated_bytes_ = false;
   bool is_lossy_turn_ = false;
 };
 
+// An id that has not increased proves a repetition only above the highest id that the endpoint
+// may lack. The receiver refuses the messages up to that one, so they stay unconfirmed.
 class DataReceiver {
  public:
   // `refuses_repetitions` applies to messages with may_be_repeated, until another has arrived.
   void handle_fragment(const proto::ReliableFragment& fragment, bool refuses_repetitions = false);
   void handle_fragment(const proto::LossyFragment& fragment);
-  bool has_message() const { return !messages_.empty(); }
+  bool has_message(bool is_reliable = true) const { return !messages_.at(is_reliable).empty(); }
   // Requires has_message. The sender's fields are empty.
-  DataMessage take_message();
-  // Confirms the reliable messages up to `message_id` that take_message has returned.
+  ReceivedData take_message(bool is_reliable = true);
+  // The endpoint has the reliable messages up to `message_id`, which take_message has returned.
   void confirm_message(uint64_t message_id);
-  // Forgets the messages that take_message has yet to return, without confirming them.
+  // Refuses the messages that take_message has yet to return.
   void discard_messages();
   proto::DataAcknowledgement make_acknowledgement(uint64_t epoch) const;
 
+  // The highest id that the endpoint may lack. A resumed receiver needs its predecessor's.
+  uint64_t get_missing_id() const { return missing_id_; }
+  void add_missing_id(uint64_t message_id) { missing_id_ = std::max(missing_id_, message_id); }
+
  private:
-  struct ReceivedMessage {
-    DataMessage message;
+  struct MessageEnd {
+    uint64_t message_id = 0;
     uint64_t end_number = 0;
   };
 
-  void add_message(const std::string& content, bool is_reliable, bool refuses_repetitions = false);
-  void skip_message();
+  void add_reliable_message(const std::string& content, bool refuses_repetitions);
+  void refuse_messages(uint64_t message_id);
+  void advance_confirmed_end();
 
   // Those from received_end_ on that have arrived early.
   std::map<uint64_t, proto::ReliableFragment> fragments_;
   std::string partial_content_;
   uint64_t received_end_ = 0;
-  // The end of the last reliable message that take_message has returned.
-  uint64_t taken_end_ = 0;
   uint64_t confirmed_end_ = 0;
-  // Of the reliable messages in messages_ or before, and of those before.
+  // Of the messages between the two, repeated and refused ones included.
+  std::deque<MessageEnd> message_ends_;
+  // The highest of the reliable messages that were queued, confirmed and refused.
   uint64_t received_id_ = 0;
-  uint64_t taken_id_ = 0;
+  uint64_t confirmed_id_ = 0;
   uint64_t refused_id_ = 0;
-  std::deque<ReceivedMessage> messages_;
-  // The id and the end of each message between confirmed_end_ and taken_end_.
-  std::deque<std::pair<uint64_t, uint64_t>> unconfirmed_messages_;
+  uint64_t missing_id_ = 0;
+  // The value of missing_id_ when take_message last returned a reliable message.
+  uint64_t reported_missing_id_ = 0;
+  // Lossy ones, then reliable ones.
+  std::array<std::deque<ReceivedData>, 2> messages_;
+  // At most the number of fragments that the reliable ones had.
+  size_t queued_fragment_count_ = 0;
   // The fragments of the newest lossy messages, by id. A complete message has none.
   std::map<uint64_t, std::vector<std::string>> lossy_messages_;
 };

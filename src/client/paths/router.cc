@@ -8,14 +8,15 @@ namespace {
 // `encoding` is the wire record type whose header format `type` uses.
 void send_media_record(TimePoint now, link::Session* session, uint8_t type, uint8_t encoding,
                        const wire::MediaHeader& header, const Payload& payload,
-                       bool is_extra = false, TimePoint deadline = {}) {
+                       bool is_extra = false, TimePoint deadline = {},
+                       bool activates_session = false) {
   if (session == nullptr) return;
   if (session->is_shared()) type = encoding = wire::kSharedMediaRecord;
   wire::MediaHeaderBuffer buffer;
   session->send_record(
       now, type, wire::encode_media_header(encoding, header, buffer), payload,
       {.is_priority = header.media_class != wire::MediaClass::kVideo,
-       .is_media = header.media_class != wire::MediaClass::kControl,
+       .is_media = activates_session || header.media_class != wire::MediaClass::kControl,
        .deadline = deadline,
        .reliability =
            header.is_probe ? link::Reliability::kUnreliable : link::Reliability::kRetransmit,
@@ -248,6 +249,17 @@ void Router::send_to_relay(TimePoint now, RelayId relay, const OutgoingPacket& p
   header.receivers.push_back(receiver);
   send_media_record(now, find_session({relay}), wire::kUplinkMediaRecord, wire::kUplinkMediaRecord,
                     header, packet.payload);
+}
+
+void Router::send_data_frame(TimePoint now, const Peer& peer, ByteView message) const {
+  if (peer.route != Route::kRelay || !attachments_.has_relay())
+    return send_control(now, peer.member, peer.find_direct_session(), message, false);
+  wire::MediaHeader header{
+      .media_class = wire::MediaClass::kControl, .track = kControlTrack, .sender = member_.id};
+  header.receivers.push_back(make_list_entry(now, peer.member));
+  send_media_record(now, find_session(main_ingress_), wire::kUplinkMediaRecord,
+                    wire::kUplinkMediaRecord, header, Payload(message), /*is_extra=*/false,
+                    /*deadline=*/{}, /*activates_session=*/true);
 }
 
 void Router::send_control(TimePoint now, const membership::Member& receiver,

@@ -46,6 +46,9 @@ class Router {
   void send_control(TimePoint now, const membership::Member& receiver,
                     link::Session* direct_session, ByteView message,
                     bool is_for_all_locators) const;
+  // Sends a control message with application data. Unlike others it takes one path, and keeps the
+  // relay's session active, so that a failure is noticed as soon as with media.
+  void send_data_frame(TimePoint now, const Peer& peer, ByteView message) const;
 
  private:
   struct Branches {

@@ -5,7 +5,6 @@
 #include <nlohmann/json.hpp>
 
 #include "auth/profile.h"
-#include "client/control/data_stream.h"
 #include "http/message.h"
 #include "livekit/identifiers.h"
 
@@ -20,10 +19,16 @@ constexpr uint16_t kOpenedReliableStreamId = 1;
 constexpr uint16_t kOpenedLossyStreamId = 3;
 constexpr const char* kChatTopic = "lk-chat-topic";
 constexpr const char* kFailureTopic = "listcast.data_failure";
-// Beyond it, the backend's messages and chat texts are dropped, and one report replaces all others.
+// A client keeps the highest sequence number of each sid, drops packets up to it, and names it in
+// its SyncState. These sids are those of no participant.
+constexpr const char* kReleaseSid = "LR_";
+constexpr const char* kBackendSidPrefix = "LB_";
+constexpr const char* kTextSidPrefix = "LT_";
+constexpr const char* kHiddenSidPrefix = "LH_";
+// Beyond it, one report replaces all others.
 constexpr size_t kMaxWaitingCount = 4096;
-// Leaves room for senders that have left.
-constexpr size_t kMaxReceiveStateCount = 256;
+// Leaves room for senders that have left, and for the backend's messages.
+constexpr size_t kMaxReceiveStateCount = 4096;
 // Limits the rate of refreshed tokens.
 constexpr Duration kSafeStateDelay = 1s;
 // libwebrtc's longest retransmission timeout is 10 s.
@@ -46,24 +51,31 @@ lk::DataPacket make_user_packet(const std::string& topic, std::string payload) {
   return packet;
 }
 
-std::string serialize_packet(lk::DataPacket packet, uint32_t sender_id,
-                             const std::string& sender_identity) {
-  // The backend is no participant.
-  if (sender_id != 0) packet.set_participant_sid(livekit::format_participant_sid(sender_id));
-  packet.set_participant_identity(sender_identity);
-  // Older SDKs read only these.
-  if (packet.has_user()) {
-    packet.mutable_user()->set_participant_sid(packet.participant_sid());
-    packet.mutable_user()->set_participant_identity(sender_identity);
-  }
-  return packet.SerializeAsString();
+// Older SDKs read only these fields.
+void name_user(lk::DataPacket& packet, uint32_t sender_id, const std::string& sender_identity) {
+  if (!packet.has_user()) return;
+  packet.mutable_user()->set_participant_sid(livekit::format_participant_sid(sender_id));
+  packet.mutable_user()->set_participant_identity(sender_identity);
+}
+
+// A member's packet passes as such unless it claims what only the server may say.
+lk::DataPacket convert_message(const client::ReceivedData& message) {
+  lk::DataPacket packet;
+  const std::string payload(as_text(message.payload));
+  const bool is_packet =
+      message.topic == kPacketTopic && packet.ParseFromString(payload) && !packet.has_user() &&
+      !packet.has_speaker() &&
+      (!packet.has_transcription() || message.is_from_agent || message.sender_id == 0);
+  if (!is_packet) packet = make_user_packet(message.topic, payload);
+  packet.set_kind(message.is_reliable ? lk::DataPacket::RELIABLE : lk::DataPacket::LOSSY);
+  return packet;
 }
 
 // A client answers it with an acknowledgement and an error, which its application does not see.
-std::string make_rpc_request(const std::string& gateway_identity) {
+lk::DataPacket make_rpc_request(const std::string& gateway_identity) {
   lk::DataPacket packet;
   packet.mutable_rpc_request()->set_id(gateway_identity);
-  return serialize_packet(std::move(packet), 0, gateway_identity);
+  return packet;
 }
 
 auto create_transports(const LiveKitDataBridge::Options& options, auto transports) {
@@ -82,25 +94,56 @@ LiveKitDataBridge::LiveKitDataBridge(client::ClientCore& core, Options options)
       options_(std::move(options)),
       gateway_identity_(fmt::format("{}{}", kGatewayIdentityPrefix, options_.session_id)),
       transports_(create_transports(options_, std::deque<Transport>())),
-      input_(core, transports_.back().channels,
-             {options_.connection_index, options_.state.completed_sequence(),
-              std::bind_front(&LiveKitDataBridge::report_failure, this),
-              std::bind_front(&LiveKitDataBridge::handle_reply, this)}) {
+      input_(core, transports_.back().channels, options_.state,
+             {options_.connection_index, std::bind_front(&LiveKitDataBridge::report_failure, this),
+              std::bind_front(&LiveKitDataBridge::handle_reply, this),
+              std::bind_front(&LiveKitDataBridge::prepare_release, this)}) {
   transports_.back().channels.add_channel(kReliableStreamId, kReliableLabel);
   transports_.back().channels.add_channel(kLossyStreamId, kLossyLabel);
-  const livekit::state::DataState& state = options_.state;
+  livekit::state::DataState& state = options_.state;
+  saved_summary_ = summarize_state(state);
   const bool lacks_first_packet = options_.needs_first_packet && !state.has_reliable_packets();
   // The reply follows everything that the client has sent to earlier gateways.
   expects_repetitions_ =
       options_.is_resumed && (state.answers_requests() || state.may_repeat_messages());
   if (!expects_repetitions_) end_repetitions();
   if (lacks_first_packet || (expects_repetitions_ && state.answers_requests()))
-    waiting_deliveries_.push_back({make_rpc_request(gateway_identity_)});
+    waiting_deliveries_.push_back(
+        make_delivery(make_rpc_request(gateway_identity_), "", 0, gateway_identity_));
   const ConnectionRole input_role{options_.has_uplink_connection};
+  // A new association starts its positions anew.
+  if (options_.is_resumed && !find_checkpoint(input_role) && !state.has_numbered_packets())
+    state.set_restart_count(state.restart_count() + 1);
   if (state.may_lose_messages() ||
       (options_.is_resumed && (lacks_first_packet || !find_checkpoint(input_role)))) {
     report_failure({{"reason", "interrupted"}});
   }
+}
+
+LiveKitDataBridge::StateSummary LiveKitDataBridge::summarize_state(
+    const livekit::state::DataState& state) {
+  const auto& boundaries = state.join_boundaries();
+  return {static_cast<uint64_t>(state.associations_size()),
+          state.has_reliable_packets(),
+          state.has_numbered_packets(),
+          state.has_unnumbered_packets(),
+          state.may_lose_messages(),
+          state.has_gap_blocks(),
+          state.completed_sequence(),
+          state.may_repeat_messages(),
+          state.release_count(),
+          state.restart_count(),
+          boundaries.empty() ? 0 : boundaries.rbegin()->last_message_id()};
+}
+
+LiveKitDataBridge::Delivery LiveKitDataBridge::make_delivery(lk::DataPacket packet,
+                                                             const std::string& sid,
+                                                             uint32_t sequence,
+                                                             const std::string& identity) {
+  packet.set_participant_sid(sid);
+  packet.set_sequence(sequence);
+  packet.set_participant_identity(identity);
+  return {packet.SerializeAsString(), sid, sequence};
 }
 
 LiveKitDataBridge::Transport& LiveKitDataBridge::get_transport(ConnectionRole role) {
@@ -132,13 +175,6 @@ livekit::state::DataState LiveKitDataBridge::describe_state() const {
 
 void LiveKitDataBridge::update_state(TimePoint now) {
   livekit::state::DataState& state = options_.state;
-  const auto summarize_state = [&] {
-    return std::tuple(state.associations_size(), state.has_reliable_packets(),
-                      state.has_numbered_packets(), state.may_lose_messages(),
-                      state.has_gap_blocks(), state.completed_sequence(),
-                      state.may_repeat_messages());
-  };
-  const auto previous_summary = summarize_state();
   update_progress(now);
   for (uint32_t index = 0; index < transports_.size(); ++index) {
     const sctp::Association& association = transports_[index].channels.get_association();
@@ -151,17 +187,20 @@ void LiveKitDataBridge::update_state(TimePoint now) {
   if (input_.has_numbered_packets()) state.set_has_numbered_packets(true);
   const bool has_gap_blocks = transports_.back().channels.get_association().has_gap_blocks();
   if (has_gap_blocks) state.set_has_gap_blocks(true);
-  if (has_gap_blocks || input_.has_released_messages() || pending_report_count_ > 0) {
+  if (has_gap_blocks || input_.has_released_messages() || pending_report_count_ > 0 ||
+      release_notice_ == ReleaseNotice::kSent) {
     state.set_may_lose_messages(true);
     safe_time_ = kNever;
   } else if (now >= safe_time_) {
     state.set_may_lose_messages(false);
     state.set_has_gap_blocks(false);
+    release_notice_ = ReleaseNotice::kNone;
     safe_time_ = kNever;
   } else if (state.may_lose_messages()) {
     safe_time_ = std::min(safe_time_, now + kSafeStateDelay);
   }
-  if (summarize_state() != previous_summary) options_.save_state();
+  const StateSummary summary = summarize_state(state);
+  if (std::exchange(saved_summary_, summary) != summary) options_.save_state();
 }
 
 void LiveKitDataBridge::update_progress(TimePoint now) {
@@ -199,6 +238,11 @@ void LiveKitDataBridge::restore_channels(const lk::SyncState& state) {
   for (const lk::DataChannelReceiveState& entry : state.datachannel_receive_states()) {
     if (received_sequences_.size() < kMaxReceiveStateCount)
       received_sequences_[entry.publisher_sid()] = entry.last_seq();
+    if (entry.publisher_sid() != kReleaseSid || entry.last_seq() <= options_.state.release_count())
+      continue;
+    // The token that tells of that release has not reached the client.
+    options_.state.set_release_count(entry.last_seq());
+    report_failure({{"reason", "interrupted"}});
   }
 }
 
@@ -225,6 +269,7 @@ void LiveKitDataBridge::handle_packet(TimePoint now, ConnectionRole role, ByteVi
 }
 
 void LiveKitDataBridge::handle_timeout(TimePoint now) {
+  confirm_deliveries();
   input_.read_packets(now);
   // A client sends only DCEP where it does not publish.
   while (options_.has_uplink_connection && transports_.front().channels.receive_message(now)) {
@@ -253,30 +298,32 @@ bool LiveKitDataBridge::has_failed() const {
   });
 }
 
-void LiveKitDataBridge::deliver_message(TimePoint now, const DataMessage& message) {
-  lk::DataPacket packet;
-  const std::string payload(as_text(message.payload));
-  // The sender is never taken from a packet.
-  if (message.topic != kPacketTopic || !packet.ParseFromString(payload) || packet.has_user())
-    packet = make_user_packet(message.topic, payload);
-  packet.set_kind(message.is_reliable ? lk::DataPacket::RELIABLE : lk::DataPacket::LOSSY);
-  packet.set_sequence(message.is_reliable ? compress_message_id(message.message_id) : 0);
-  std::string bytes =
-      serialize_packet(std::move(packet), message.sender_id, message.sender_identity);
-  if (message.sender_id == 0) {
-    queue_delivery(now, {std::move(bytes)});
-  } else if (message.is_reliable) {
-    const size_t fragment_count = message.payload.size() / client::kDataFragmentBytes + 1;
-    waiting_deliveries_.push_back(
-        {std::move(bytes), message.sender_id, message.message_id, fragment_count});
-    // The sender has given up, and reported, what precedes its window.
-    for (size_t& count = waiting_fragment_counts_[message.sender_id] += fragment_count;
-         count > client::kDataWindowSize;)
-      erase_delivery(
-          std::ranges::find(waiting_deliveries_, message.sender_id, &Delivery::sender_id));
+void LiveKitDataBridge::deliver_message(TimePoint now, const client::ReceivedData& message) {
+  lk::DataPacket packet = convert_message(message);
+  const uint32_t sender_id = message.sender_id;
+  const uint32_t sequence = message.is_reliable ? compress_message_id(message.message_id) : 0;
+  Delivery delivery;
+  if (sender_id == 0) {
+    delivery = backend_sid_budget_.try_consume(now)
+                   ? make_delivery(std::move(packet),
+                                   fmt::format("{}{:x}", kBackendSidPrefix, message.backend_id), 1)
+                   : make_delivery(std::move(packet), "", 0);
+  } else if (core_.find_grants(sender_id).value_or(auth::Grants{}).is_hidden) {
+    delivery = make_delivery(std::move(packet), fmt::format("{}{}", kHiddenSidPrefix, sender_id),
+                             sequence);
+  } else {
+    name_user(packet, sender_id, message.sender_identity);
+    delivery = make_delivery(std::move(packet), livekit::format_participant_sid(sender_id),
+                             sequence, message.sender_identity);
+  }
+  if (message.is_reliable) {
+    delivery.confirm = [this, sender_id, id = message.message_id] {
+      core_.confirm_data(sender_id, id);
+    };
+    waiting_deliveries_.push_back(std::move(delivery));
     write_packets(now);
   } else if (waiting_deliveries_.empty()) {
-    transports_.front().channels.send_message(now, {kLossyLabel, std::move(bytes)},
+    transports_.front().channels.send_message(now, {kLossyLabel, std::move(delivery.packet)},
                                               /*is_reliable=*/false);
   }
 }
@@ -286,12 +333,29 @@ void LiveKitDataBridge::deliver_text(TimePoint now, WallTime wall_time,
   const nlohmann::json fields = {{"id", fmt::format("{}-{}", message.member_id, message.sequence)},
                                  {"timestamp", wall_time.time_since_epoch() / 1ms},
                                  {"message", message.text}};
-  queue_delivery(now, {serialize_packet(make_user_packet(kChatTopic, http::serialize_json(fields)),
-                                        message.member_id, message.identity)});
+  lk::DataPacket packet = make_user_packet(kChatTopic, http::serialize_json(fields));
+  name_user(packet, message.member_id, message.identity);
+  waiting_deliveries_.push_back(
+      make_delivery(std::move(packet), fmt::format("{}{}", kTextSidPrefix, message.member_id),
+                    message.sequence, message.identity));
+  waiting_deliveries_.back().confirm =
+      std::bind_front(options_.confirm_text, message.member_id, message.sequence);
+  write_packets(now);
+}
+
+// A token can be lost with its WebSocket, while the SACK that releases a message still arrives.
+bool LiveKitDataBridge::prepare_release() {
+  if (release_notice_ == ReleaseNotice::kNone) {
+    release_notice_ = ReleaseNotice::kSent;
+    options_.state.set_release_count(options_.state.release_count() + 1);
+    waiting_deliveries_.push_back(make_delivery({}, kReleaseSid, options_.state.release_count()));
+    waiting_deliveries_.back().confirm = [this] { release_notice_ = ReleaseNotice::kAcknowledged; };
+  }
+  return release_notice_ == ReleaseNotice::kAcknowledged;
 }
 
 void LiveKitDataBridge::handle_result(TimePoint now, const DataResult& result) {
-  input_.handle_result(now, result);
+  input_.handle_result(result);
   handle_timeout(now);
 }
 
@@ -300,20 +364,9 @@ void LiveKitDataBridge::report_failure(const nlohmann::json& fields) {
   const std::string text = is_full ? R"({"reason":"interrupted"})" : http::serialize_json(fields);
   std::string packet = make_user_packet(kFailureTopic, text).SerializeAsString();
   if (is_full && std::ranges::count(waiting_deliveries_, packet, &Delivery::packet) > 0) return;
-  waiting_deliveries_.push_back({.packet = std::move(packet), .is_failure_report = true});
+  waiting_deliveries_.push_back(
+      {.packet = std::move(packet), .confirm = [this] { --pending_report_count_; }});
   ++pending_report_count_;
-}
-
-void LiveKitDataBridge::erase_delivery(const std::deque<Delivery>::iterator& delivery) {
-  if ((waiting_fragment_counts_[delivery->sender_id] -= delivery->fragment_count) == 0)
-    waiting_fragment_counts_.erase(delivery->sender_id);
-  waiting_deliveries_.erase(delivery);
-}
-
-void LiveKitDataBridge::queue_delivery(TimePoint now, Delivery delivery) {
-  if (waiting_deliveries_.size() < kMaxWaitingCount)
-    waiting_deliveries_.push_back(std::move(delivery));
-  write_packets(now);
 }
 
 void LiveKitDataBridge::write_packets(TimePoint now) {
@@ -325,24 +378,24 @@ void LiveKitDataBridge::write_packets(TimePoint now) {
   }
   while (!waiting_deliveries_.empty()) {
     Delivery& delivery = waiting_deliveries_.front();
-    const auto received =
-        received_sequences_.find(livekit::format_participant_sid(delivery.sender_id));
-    const uint32_t sequence = compress_message_id(delivery.message_id);
-    const bool is_repeated =
-        received != received_sequences_.end() && sequence != 0 && sequence <= received->second;
+    const auto received = received_sequences_.find(delivery.sid);
+    const bool is_repeated = received != received_sequences_.end() && delivery.sequence != 0 &&
+                             delivery.sequence <= received->second;
     if (!is_repeated &&
         !channels.send_message(now, {kReliableLabel, delivery.packet}, /*is_reliable=*/true)) {
       break;
     }
-    delivery.packet = std::string();
-    unacknowledged_deliveries_.emplace_back(association.get_sent_count(), delivery);
-    erase_delivery(waiting_deliveries_.begin());
+    unacknowledged_deliveries_.emplace_back(association.get_sent_count(),
+                                            std::move(delivery.confirm));
+    waiting_deliveries_.pop_front();
   }
-  while (!unacknowledged_deliveries_.empty()) {
-    const auto& [count, delivery] = unacknowledged_deliveries_.front();
-    if (count > association.get_acknowledged_count()) break;
-    core_.confirm_data(delivery.sender_id, delivery.message_id);
-    pending_report_count_ -= delivery.is_failure_report;
+  confirm_deliveries();
+}
+
+void LiveKitDataBridge::confirm_deliveries() {
+  const uint64_t count = transports_.front().channels.get_association().get_acknowledged_count();
+  while (!unacknowledged_deliveries_.empty() && unacknowledged_deliveries_.front().first <= count) {
+    unacknowledged_deliveries_.front().second();
     unacknowledged_deliveries_.pop_front();
   }
 }

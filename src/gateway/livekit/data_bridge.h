@@ -6,6 +6,7 @@
 #include "gateway/livekit/publications.h"
 #include "gateway/signaling_events.h"
 #include "livekit/reconnection.pb.h"
+#include "webrtc/peer_connection.h"
 
 namespace listcast::gateway {
 
@@ -27,6 +28,8 @@ class LiveKitDataBridge {
     std::function<void(ConnectionRole role, ByteView packet)> send_packet;
     // The client needs a token with the result of describe_state.
     std::function<void()> save_state;
+    // The client has that member's texts up to `sequence`.
+    std::function<void(uint32_t member_id, uint32_t sequence)> confirm_text;
   };
 
   // `core` outlives the bridge's last call.
@@ -37,7 +40,7 @@ class LiveKitDataBridge {
   // DTLS is connected. Until then, messages for the client wait.
   void start_association(TimePoint now, ConnectionRole role);
   void handle_packet(TimePoint now, ConnectionRole role, ByteView packet);
-  void deliver_message(TimePoint now, const DataMessage& message);
+  void deliver_message(TimePoint now, const client::ReceivedData& message);
   // Shows the chat of Listcast's browser client in LiveKit's components.
   void deliver_text(TimePoint now, WallTime wall_time, const IncomingMessage& message);
   void handle_result(TimePoint now, const DataResult& result);
@@ -47,18 +50,21 @@ class LiveKitDataBridge {
   }
   // See LiveKitDataInput.
   void prepare_migration() { input_.prepare_migration(); }
+  // Whether a move would lose a message or a report that this gateway can still deliver.
+  bool is_completing_message(TimePoint now) const {
+    return input_.is_completing_message(now) || pending_report_count_ > 0;
+  }
   void stop_acknowledgements() { input_.stop_acknowledgements(); }
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const;
 
   livekit::state::DataState describe_state() const;
-  size_t get_waiting_count() const { return waiting_deliveries_.size(); }
   bool has_failed() const;
 
  private:
   struct Transport {
     explicit Transport(sctp::Association::Sink sink)
-        : channels(std::move(sink), sctp::kPort, kMaxDataBytes) {}
+        : channels(std::move(sink), sctp::kPort, webrtc::kMaxDataChannelMessageBytes) {}
 
     sctp::DataChannels channels;
     bool is_started = false;
@@ -66,18 +72,23 @@ class LiveKitDataBridge {
 
   struct Delivery {
     std::string packet;
-    // Both are 0 unless the client's acknowledgement confirms a message of the core.
-    uint32_t sender_id = 0;
-    uint64_t message_id = 0;
-    // At most those of the message in its sender's window.
-    size_t fragment_count = 0;
-    bool is_failure_report = false;
+    // Those of the packet, by which the client recognizes a repetition unless `sequence` is 0.
+    std::string sid;
+    uint32_t sequence = 0;
+    // Runs when the client has the packet.
+    std::function<void()> confirm = [] {};
   };
 
+  using StateSummary = std::array<uint64_t, 11>;
+
+  static StateSummary summarize_state(const livekit::state::DataState& state);
+  // `sid` and `identity` name the sender.
+  static Delivery make_delivery(lk::DataPacket packet, const std::string& sid, uint32_t sequence,
+                                const std::string& identity = "");
   Transport& get_transport(ConnectionRole role);
   std::optional<sctp::Checkpoint> find_checkpoint(ConnectionRole role) const;
-  void erase_delivery(const std::deque<Delivery>::iterator& delivery);
-  void queue_delivery(TimePoint now, Delivery delivery);
+  bool prepare_release();
+  void confirm_deliveries();
   void report_failure(const nlohmann::json& fields);
   void write_packets(TimePoint now);
   void update_state(TimePoint now);
@@ -92,16 +103,22 @@ class LiveKitDataBridge {
   // By ConnectionRole. The first sends to the client, and the last receives from it.
   std::deque<Transport> transports_;
   LiveKitDataInput input_;
-  // Reliable ones that wait for the association.
+  // Reliable ones that wait for the association. Their senders limit the number of unconfirmed
+  // ones.
   std::deque<Delivery> waiting_deliveries_;
-  // Their sum, by sender.
-  std::map<uint32_t, size_t> waiting_fragment_counts_;
   // What the client had when it reconnected, by participant sid. Some SDKs drop no repetition.
   std::map<std::string, uint32_t> received_sequences_;
-  // With the association's count of messages up to each.
-  std::deque<std::pair<uint64_t, Delivery>> unacknowledged_deliveries_;
+  // The association's count of messages up to each, and its Delivery::confirm.
+  std::deque<std::pair<uint64_t, std::function<void()>>> unacknowledged_deliveries_;
   // Of the failure reports that the client has not acknowledged.
   size_t pending_report_count_ = 0;
+  // Of the client's copy of the latest DataState.release_count, while may_lose_messages holds.
+  enum class ReleaseNotice : uint8_t { kNone, kSent, kAcknowledged };
+  ReleaseNotice release_notice_ = ReleaseNotice::kNone;
+  // The client remembers each backend message that has a sid for 30 s, and lists it in a SyncState.
+  TokenBucket backend_sid_budget_{/*tokens_per_second=*/60, /*capacity=*/500};
+  // The part of the state whose change needs a new token, when it was last saved.
+  StateSummary saved_summary_{};
   // When DataState.may_lose_messages becomes false.
   TimePoint safe_time_ = kNever;
   // Whether the next message may be one that an earlier gateway has passed on.

@@ -3,6 +3,7 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "client/client_core.h"
+#include "livekit/reconnection.pb.h"
 #include "sctp/data_channels.h"
 
 namespace listcast::gateway {
@@ -15,34 +16,42 @@ inline constexpr std::string_view kPacketTopic = "lk.packet";
 inline constexpr std::string_view kGatewayIdentityPrefix = "listcast.gateway.";
 
 // Passes a LiveKit client's data packets to its client core. A reliable one stays unacknowledged
-// until its recipients have it, so that the client retransmits it to its next gateway.
+// until its recipients have it, so that the client retransmits it to its next gateway, and a slow
+// recipient slows the client. It is released earlier only if all that lack it are silent.
 class LiveKitDataInput {
  public:
   struct Options {
-    // See ReconnectionState and DataState.
+    // See ReconnectionState.
     uint32_t connection_index = 0;
-    uint32_t completed_sequence = 0;
     std::function<void(const nlohmann::json& fields)> report_failure;
     // For a reply to a gateway's request, before any later packet is passed on.
     std::function<void(const std::string& gateway_identity)> handle_reply;
+    // Returns whether the next gateway would report the loss of a released message. If not, it
+    // arranges that.
+    std::function<bool()> prepare_release;
   };
 
-  // Both references outlive the last call.
-  LiveKitDataInput(client::ClientCore& core, sctp::DataChannels& channels, Options options)
-      : core_(core), channels_(channels), options_(std::move(options)) {}
+  // All references outlive the last call. The input updates the fields of `state` about ids.
+  LiveKitDataInput(client::ClientCore& core, sctp::DataChannels& channels,
+                   livekit::state::DataState& state, Options options)
+      : core_(core), channels_(channels), state_(state), options_(std::move(options)) {}
 
   // Also updates which messages the association holds.
   void read_packets(TimePoint now);
-  void handle_result(TimePoint now, const DataResult& result);
+  void handle_result(const DataResult& result);
   // The client is about to move, so no timeout releases a message any more.
-  void prepare_migration() { is_migrating_ = true; }
+  void prepare_migration();
+  // Whether the client has forgotten a message, or part of one, that this gateway can complete.
+  bool is_completing_message(TimePoint now) const;
   // Nothing more is acknowledged, so a checkpoint tells the next gateway exactly where to start.
   void stop_acknowledgements() { is_stopped_ = true; }
   // Of read_packets.
   TimePoint get_next_deadline() const;
 
   // Whether a message that the client has forgotten still has no result.
-  bool has_released_messages() const { return pending_messages_.size() > held_count_; }
+  bool has_released_messages() const {
+    return !pending_messages_.empty() && pending_messages_.begin()->first <= released_id_;
+  }
   bool has_reliable_packets() const { return has_reliable_packets_; }
   bool has_numbered_packets() const { return last_sequence_ != 0; }
   // See DataState.
@@ -64,18 +73,21 @@ class LiveKitDataInput {
     uint32_t sequence = 0;
     std::string topic;
     uint64_t position = 0;
-    TimePoint submission_time;
   };
 
   // Returns nothing for a packet that is invalid, repeated, or addressed to the gateway.
   std::optional<Submission> read_submission(const sctp::ChannelMessage& message);
   // Returns false if the core's queue is full.
   bool submit_message(TimePoint now, const Submission& submission);
-  // Returns null if no message is held.
-  const PendingMessage* find_first_held_message() const;
+  uint64_t assign_id(const Submission& submission);
+  void record_joins();
+  void release_messages(TimePoint now);
+  // Returns when the first held message's recipients count as silent, or kNever.
+  TimePoint get_release_time() const;
 
   client::ClientCore& core_;
   sctp::DataChannels& channels_;
+  livekit::state::DataState& state_;
   const Options options_;
   bool is_migrating_ = false;
   bool is_stopped_ = false;
@@ -88,9 +100,13 @@ class LiveKitDataInput {
   std::map<uint64_t, PendingMessage> pending_messages_;
   // Those with a higher id are held.
   uint64_t released_id_ = 0;
-  size_t held_count_ = 0;
-  // When the first held message last had its result.
-  TimePoint progress_time_;
+  // Whether Options::prepare_release has last returned false.
+  bool awaits_release_ = false;
+  // Of the latest reliable message that was passed on.
+  uint64_t last_id_ = 0;
+  uint64_t last_position_ = 0;
+  // The highest that the roster has had.
+  uint32_t last_member_id_ = 0;
 };
 
 }  // namespace listcast::gateway

@@ -22,6 +22,8 @@ constexpr Duration kJoinTimeout = 5s;
 // Swift's SDK sends nothing until an offer has repaired its peer connection. By this time, the end
 // of an abandoned WebSocket has been read.
 constexpr Duration kMaxSyncStateDelay = 300ms;
+// For messages that the client can no longer repeat. It ends within a drain's default timeout.
+constexpr Duration kMaxMigrationPostponement = 3s;
 // Of the other members, after a resumption.
 constexpr Duration kTrackConfirmationTimeout = 3s;
 
@@ -61,7 +63,8 @@ LiveKitSignaling::LiveKitSignaling(std::shared_ptr<http::WebSocket> websocket,
       subscriptions_(join_request_.connection_settings().auto_subscribe()) {
   token_.state.set_use_count(token_.state.use_count() + 1);
   if (!join_request_.reconnect()) {
-    token_.state.set_connection_index(token_.state.connection_index() + !token_.record.empty());
+    token_.state.set_connection_index(token_.state.connection_index() +
+                                      token_.state.data().restart_count() + !token_.record.empty());
     // A client discards its queues with its peer connection.
     const bool may_lose_messages =
         !token_.record.empty() || token_.state.data().may_lose_messages();
@@ -115,7 +118,10 @@ void LiveKitSignaling::handle_tick(TimePoint now) {
   }
   if (state_ != State::kJoined || find_roster() == nullptr) return;
   if (now >= start_time_ + kMaxSyncStateDelay) handle_early_offer();
-  if (now >= migration_time_ || has_failed_path()) request_resumption();
+  const bool is_migration_due =
+      now >= migration_time_ &&
+      (!data_->is_completing_message(now) || now - migration_time_ >= kMaxMigrationPostponement);
+  if (is_migration_due || has_failed_path()) request_resumption();
   if (now >= start_time_ + kTrackConfirmationTimeout && view_.stop_awaiting_tracks())
     report_changes();
   // No sender can resume with what it has sent before this session.
@@ -166,7 +172,8 @@ void LiveKitSignaling::handle_content(const JoinedEvent& event) {
               has_two_connections_ || needs_nonzero_sequence(join_request_.client_info()),
           .session_id = static_cast<uint64_t>(get_owner().get_wall_time().time_since_epoch() / 1us),
           .send_packet = send_packet,
-          .save_state = [this] { refresh_token(); }});
+          .save_state = [this] { refresh_token(); },
+          .confirm_text = std::bind_front(&LiveKitSignaling::confirm_text, this)});
   if (!join_request_.reconnect()) return;
   if (!continue_transports()) return end_session(lk::LeaveRequest::RECONNECT, lk::STATE_MISMATCH);
   refresh_token();

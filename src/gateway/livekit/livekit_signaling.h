@@ -87,6 +87,7 @@ class LiveKitSignaling final : public SignalingSession {
   void report_changes();
   void enforce_moderation(const membership::Member& member);
   void submit_state();
+  void confirm_text(uint32_t member_id, uint32_t sequence);
   lk::ParticipantInfo describe_own_tracks() const;
   void send_layer_demand(const std::string& label, const std::vector<bool>& needed_layers);
   void refresh_token();

@@ -13,6 +13,8 @@ void LiveKitSignaling::handle_content(const ParticipantsEvent& event) {
   });
   if (state_ == State::kJoining) start_session(*find_roster());
   report_changes();
+  // A new member is no recipient of what the client repeats at its next gateway.
+  if (state_ == State::kJoined) data_->handle_timeout(now_);
 }
 
 void LiveKitSignaling::report_changes() {
@@ -133,11 +135,13 @@ void LiveKitSignaling::send_layer_demand(const std::string& label,
 }
 
 void LiveKitSignaling::handle_content(const MessagesEvent& event) {
-  for (const IncomingMessage& message : event.messages) {
+  for (const IncomingMessage& message : event.messages)
     data_->deliver_text(now_, get_owner().get_wall_time(), message);
-    received_sequences_[message.member_id] = message.sequence;
-  }
-  submit_state();
+}
+
+void LiveKitSignaling::confirm_text(uint32_t member_id, uint32_t sequence) {
+  received_sequences_[member_id] = sequence;
+  if (state_ == State::kJoined && find_roster() != nullptr) submit_state();
 }
 
 }  // namespace listcast::gateway

@@ -55,7 +55,7 @@ void LiveKitSignaling::handle_request(const lk::SignalRequest& request) {
       return handle_metadata(request.update_metadata());
     case lk::SignalRequest::kLeave:
       state_ = State::kClosing;
-      return add_request(LeaveRequest{});
+      return add_request(LeaveRequest{.awaits_data = true});
     case lk::SignalRequest::kAddTrack:
       handle_add_track(request.add_track());
       break;

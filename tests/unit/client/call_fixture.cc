@@ -108,6 +108,7 @@ Participant& CallFixture::create_participant(size_t site, auth::Grants grants, b
   options.audio_duplication = audio_duplication_;
   options.max_direct_bits_per_second = max_direct_bits_per_second_;
   options.exchanges_peer_data = exchanges_peer_data_;
+  options.confirms_data = confirms_data_;
   if (has_site_hint) options.site = cluster_.config.sites[site].name;
   Participant& participant = participants_.emplace_back(
       network_, SocketAddress::from_ipv4(kFirstParticipantHost + index, 5000), options, random_,

@@ -97,6 +97,7 @@ class CallFixture : public ::testing::TestWithParam<int>, private directory::Sto
   AudioDuplication audio_duplication_ = AudioDuplication::kOnSuspicion;
   double max_direct_bits_per_second_ = kDefaultMaxDirectBitRate;
   bool exchanges_peer_data_ = false;
+  bool confirms_data_ = false;
   // They would hide a failure of the peers to pass a change on.
   bool delivers_member_notices_ = false;
   cluster::GeneratedCluster cluster_;

@@ -172,13 +172,13 @@ TEST_P(DataTest, ResumedSenderContinuesWithHigherIds) {
 TEST_P(DataTest, MessageThatASuccessorRepeatsArrivesOnce) {
   start_members(2);
   for (const size_t index : {0, 1})
-    participants_[0].core.send_data(now(), make_payload(index), {}, index + 1);
+    participants_[0].core.send_data(now(), make_payload(index), {}, {index + 1});
   run_for(500ms);
   participants_[0].port.is_stopped = true;
   Participant& resumed = add_participant(1);
   resumed.core.resume(now(), participants_[0].core.export_state(), 1);
   for (const size_t index : {1, 2}) {
-    resumed.core.send_data(now(), make_payload(index), {}, index + 1);
+    resumed.core.send_data(now(), make_payload(index), {}, {index + 1});
     run_for(1s);
     expect_series(participants_[1], index + 1);
     expect_confirmations(resumed, index);
@@ -187,7 +187,7 @@ TEST_P(DataTest, MessageThatASuccessorRepeatsArrivesOnce) {
 
 TEST_P(DataTest, SuccessorRepeatsNoMessageToAReceiverThatRefusesRepetitions) {
   start_members(2);
-  participants_[0].core.send_data(now(), make_payload(1), {}, 1);
+  participants_[0].core.send_data(now(), make_payload(1), {}, {1});
   run_for(500ms);
   ASSERT_THAT(participants_[1].data_messages, SizeIs(1));
   for (const size_t index : {0, 1}) {
@@ -196,11 +196,11 @@ TEST_P(DataTest, SuccessorRepeatsNoMessageToAReceiverThatRefusesRepetitions) {
   }
   participants_[3].core.refuse_repeated_data();
   run_for(2s);
-  participants_[2].core.send_data(now(), make_payload(1), {}, 1);
+  participants_[2].core.send_data(now(), make_payload(1), {}, {1});
   run_for(1s);
   EXPECT_THAT(participants_[3].data_messages, IsEmpty());
   participants_[2].core.end_data_repetitions();
-  participants_[2].core.send_data(now(), make_payload(2), {}, 2);
+  participants_[2].core.send_data(now(), make_payload(2), {}, {2});
   run_for(1s);
   EXPECT_THAT(participants_[3].data_messages, SizeIs(1));
   EXPECT_THAT(participants_[2].data_results.at(0).unconfirmed_recipients, ElementsAre("member 1"));
@@ -270,6 +270,125 @@ TEST_P(DataTest, FullQueueRefusesMessagesAndMediaKeepsFlowing) {
   EXPECT_EQ(summarize_worst(kVideo).delivery_ratio, 1);
 }
 
+TEST_P(DataTest, RepetitionDoesNotReachALaterMemberAndNamesOneThatHasLeft) {
+  start_members(3);
+  Participant& sender = participants_[0];
+  const auto get_id = [&](size_t index) { return participants_[index].member_id; };
+  const size_t later_index = get_id(1) > get_id(2) ? 1 : 2;
+  sender.core.send_data(
+      now(), make_payload(1), {},
+      {.id = 1, .last_member_id = get_id(3 - later_index), .expected_identities = {"former"}});
+  run_for(1s);
+  EXPECT_THAT(participants_[3 - later_index].data_messages, SizeIs(1));
+  EXPECT_THAT(participants_[later_index].data_messages, IsEmpty());
+  EXPECT_THAT(sender.data_results.at(0).unconfirmed_recipients, ElementsAre("former"));
+}
+
+TEST_P(DataTest, RepetitionIsUnconfirmedForARecipientThatHasJoinedAfterIt) {
+  start_members(1);
+  participants_[0].core.send_data(now(), make_payload(1), {"", {"member 1"}}, {1});
+  add_participant(1).core.join(now());
+  run_for(2s);
+  participants_[0].core.send_data(now(), make_payload(2), {}, {2});
+  run_for(1s);
+  participants_[0].port.is_stopped = true;
+  Participant& resumed = add_participant(1);
+  resumed.core.resume(now(), participants_[0].core.export_state(), 1);
+  resumed.core.send_data(now(), make_payload(1), {"", {"member 1"}}, {1});
+  run_for(2s);
+  EXPECT_THAT(participants_[1].data_messages, SizeIs(1));
+  EXPECT_THAT(resumed.data_results.at(0).unconfirmed_recipients, ElementsAre("member 1"));
+}
+
+TEST_P(DataTest, SlowEndpointSlowsItsSendersAndLosesNothing) {
+  constexpr size_t kSenderCount = 10;
+  confirms_data_ = true;
+  start_members(kSenderCount + 1);
+  Participant& receiver = participants_[kSenderCount];
+  for (size_t index = 0; index < 2 * kSenderCount; ++index)
+    send_text(participants_[index / 2], std::string(kMaxDataBytes, 'x'), {"", {"member 10"}});
+  // A sender's turn comes after more than kDataConfirmationTimeout.
+  for (size_t index = 0; index < 2 * kSenderCount; ++index) {
+    run_for(2s);
+    ASSERT_LE(receiver.data_messages.size(), index + 8);
+    const DataMessage& message = receiver.data_messages.at(index);
+    receiver.core.confirm_data(message.sender_id, message.message_id);
+  }
+  run_for(1s);
+  for (size_t index = 0; index < kSenderCount; ++index)
+    expect_confirmations(participants_[index], 2);
+}
+
+TEST_P(DataTest, EndpointThatConfirmsNothingGetsABoundedAmount) {
+  confirms_data_ = true;
+  start_members(2);
+  for (int round = 0; round < 5; ++round) {
+    for (int index = 0; index < 1000; ++index) send_text(participants_[0], "");
+    run_for(kDataConfirmationTimeout + 1s);
+  }
+  EXPECT_LE(participants_[1].data_messages.size(), 3 * kDataWindowSize);
+  EXPECT_THAT(participants_[0].data_results, SizeIs(5000));
+}
+
+TEST_P(DataTest, SourceJoinWithoutDirectoryAdmitsMessages) {
+  start_members(2);
+  participants_[1].core.leave_source(now(), "member 0");
+  run_for(1s);
+  directory_port_->is_stopped = true;
+  participants_[1].core.join_source(now(), "member 0");
+  run_for(1s);
+  send_series(participants_[0], 0, 3);
+  run_for(1s);
+  expect_series(participants_[1], 3);
+  expect_confirmations(participants_[0], 3);
+}
+
+TEST_P(DataTest, RelayFailureStopsACallWithoutMediaForLessThanASecond) {
+  start_members(2);
+  run_for(12s);
+  // The failure hits the sender's relay, or the receiver's.
+  const size_t failed_index = GetParam() % 2;
+  for (const bool is_reliable : {false, true}) {
+    participants_[1].data_messages.clear();
+    Duration gap{};
+    for (int step = 0; step < 80; ++step) {
+      if (step == 30 && !is_reliable)
+        kill_relay(get_relay(participants_[failed_index].core.get_relays().primary));
+      if (step == 30 && is_reliable)
+        kill_relay(get_relay(participants_[1 - failed_index].core.get_relays().primary));
+      send_text(participants_[0], "text", {.is_reliable = is_reliable});
+      run_for(100ms);
+      gap = std::exchange(participants_[1].data_messages, {}).empty() ? gap + 100ms : 0ms;
+      ASSERT_LT(gap, 1s) << is_reliable;
+    }
+  }
+}
+
+TEST_P(DataTest, ReliableMessagesFollowASlowUplink) {
+  start_members(12);
+  LinkDirection& uplink = participants_[0].uplink;
+  uplink.bits_per_second = 400e3;
+  uplink.queue_limit = GetParam() % 2 == 0 ? 2s : 50ms;
+  run_for(3s);
+  const TimePoint start_time = now();
+  for (int index = 0; index < 5; ++index)
+    send_text(participants_[0], std::string(kMaxDataBytes, 'x'));
+  // The payload alone takes 18 s.
+  run_for(30s);
+  expect_confirmations(participants_[0], 5);
+  EXPECT_LT(uplink.find_peak_load(start_time), 1.5);
+}
+
+TEST_P(DataTest, LossyMessagesAboveTheRateLimitMostlyArrive) {
+  start_members(4);
+  for (int index = 0; index < 400; ++index) {
+    if (index == 300) participants_[1].data_messages.clear();
+    send_text(participants_[0], std::string(8000, 'x'), {.is_reliable = false});
+    run_for(100ms);
+  }
+  EXPECT_GT(participants_[1].data_messages.size(), 85);
+}
+
 TEST(DataStreamTest, SteadyMessagesDoNotPostponeARetransmission) {
   DataSender sender(0);
   size_t repeated_count = 0;
@@ -291,18 +410,20 @@ TEST(DataStreamTest, ReceiverConfirmsOnlyWhatItsApplicationConfirms) {
       {}, std::make_shared<OutgoingData>(OutgoingData{1, content.SerializeAsString()}), true);
   receiver.handle_fragment(sender.poll_frame({}, 10ms).value_or(proto::DataFrame{}).reliable());
   EXPECT_EQ(receiver.take_message().message_id, 1);
-  EXPECT_THAT(sender.handle_acknowledgement({}, receiver.make_acknowledgement(0)), IsEmpty());
+  EXPECT_THAT(sender.handle_acknowledgement({}, receiver.make_acknowledgement(0)).confirmed_ids,
+              IsEmpty());
 
   // Its successor has nothing, and says so when the sender asks for the confirmation.
   DataReceiver successor;
   const TimePoint now = sender.get_next_deadline();
   for (int round = 0; round < 2; ++round) {
     successor.handle_fragment(sender.poll_frame(now, 10ms).value_or(proto::DataFrame{}).reliable());
-    EXPECT_THAT(sender.handle_acknowledgement(now, successor.make_acknowledgement(1)), IsEmpty());
+    EXPECT_THAT(sender.handle_acknowledgement(now, successor.make_acknowledgement(1)).confirmed_ids,
+                IsEmpty());
   }
   ASSERT_TRUE(successor.has_message());
   successor.confirm_message(successor.take_message().message_id);
-  EXPECT_THAT(sender.handle_acknowledgement(now, successor.make_acknowledgement(1)),
+  EXPECT_THAT(sender.handle_acknowledgement(now, successor.make_acknowledgement(1)).confirmed_ids,
               ElementsAre(1));
 }
 

@@ -25,8 +25,10 @@ void TestClient::drain_events(TimePoint now) {
     if (const auto* result = std::get_if<RequestResult>(&*event)) results.push_back(*result);
     if (const auto* removed = std::get_if<membership::MemberRemoved>(&*event))
       removal = removed->reason;
-    if (const auto* message = std::get_if<membership::BackendMessage>(&*event))
+    if (const auto* message = std::get_if<membership::BackendMessage>(&*event)) {
       payloads.push_back(message->payload);
+      core->confirm_backend_message(now, message->id);
+    }
     ticket_change_count += std::holds_alternative<membership::TicketChanged>(*event);
     if (std::holds_alternative<membership::DirectoryUnreachable>(*event)) peer_report_time = now;
   }

@@ -8,6 +8,7 @@
 namespace listcast::gateway {
 namespace {
 
+using client::Participant;
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
@@ -76,6 +77,17 @@ class LiveKitDataTest : public client::CallFixture {
     start_bridge({.state = saved_state_, .is_resumed = true, .session_id = 1});
   }
 
+  // Returns what an SDK tells its next gateway about the packets that it has.
+  lk::SyncState describe_receive_states() const {
+    lk::SyncState state;
+    for (const lk::DataPacket& packet : received_packets_) {
+      lk::DataChannelReceiveState& entry = *state.add_datachannel_receive_states();
+      entry.set_publisher_sid(packet.participant_sid());
+      entry.set_last_seq(packet.sequence());
+    }
+    return state;
+  }
+
   uint64_t get_acknowledged_count() const {
     return client_.get_association().get_acknowledged_count();
   }
@@ -116,7 +128,7 @@ TEST_P(LiveKitDataTest, NextGatewayReportsAMessageThatASilentRecipientMayLack) {
   start_bridge();
   participants_[2].port.is_stopped = true;
   send_packet(1);
-  run_steps(250ms);
+  run_steps(client::kDataSilenceTimeout - 50ms);
   EXPECT_EQ(get_acknowledged_count(), 0);
   run_steps(100ms);
   EXPECT_EQ(get_acknowledged_count(), 1);
@@ -124,6 +136,131 @@ TEST_P(LiveKitDataTest, NextGatewayReportsAMessageThatASilentRecipientMayLack) {
   EXPECT_THAT(take_failures(), ElementsAre(R"({"reason":"interrupted"})"));
   run_steps(1100ms);
   EXPECT_FALSE(saved_state_.may_lose_messages());
+}
+
+TEST_P(LiveKitDataTest, NextGatewayReportsAReleaseWhoseTokenWasLost) {
+  start_bridge();
+  const livekit::state::DataState earlier_state = saved_state_;
+  participants_[2].port.is_stopped = true;
+  send_packet(1);
+  run_steps(client::kDataSilenceTimeout + 100ms);
+  ASSERT_EQ(get_acknowledged_count(), 1);
+  const lk::SyncState state = describe_receive_states();
+  start_bridge({.state = earlier_state, .is_resumed = true});
+  bridge_.value().restore_channels(state);
+  send_packet(2);
+  run_steps(100ms);
+  EXPECT_THAT(take_failures(), ElementsAre(R"({"reason":"interrupted"})"));
+}
+
+TEST_P(LiveKitDataTest, AcknowledgesNothingThatASlowRecipientLacks) {
+  start_bridge();
+  participants_[2].downlink.added_delay = 700ms;
+  for (const uint32_t sequence : {1, 2, 3}) send_packet(sequence);
+  run_steps(600ms);
+  EXPECT_EQ(get_acknowledged_count(), 0);
+  run_steps(1s);
+  EXPECT_EQ(get_acknowledged_count(), 3);
+  EXPECT_FALSE(saved_state_.may_lose_messages());
+}
+
+TEST_P(LiveKitDataTest, RepeatedPacketDoesNotReachALaterMember) {
+  start_bridge();
+  send_packet(1);
+  run_steps(200ms);
+  Participant& later_member = add_participant(0);
+  later_member.core.join(now());
+  run_steps(500ms);
+  bridge_.value().handle_timeout(now());
+  participants_[0].port.is_stopped = true;
+  add_participant(0).core.resume(now(), participants_[0].core.export_state(), 1);
+  sender_index_ = 4;
+  start_bridge({.state = saved_state_, .is_resumed = true});
+  for (const uint32_t sequence : {1, 2}) send_packet(sequence);
+  run_steps(1s);
+  ASSERT_THAT(later_member.data_messages, SizeIs(1));
+  EXPECT_EQ(later_member.data_messages[0].message_id, 2);
+}
+
+TEST_P(LiveKitDataTest, PassesOnThePacketsOfAClientThatNumbersOnlySome) {
+  start_bridge();
+  for (const uint32_t sequence : {0, 0, 0, 1, 2, 0, 3}) send_packet(sequence);
+  run_steps(300ms);
+  EXPECT_THAT(participants_[1].data_messages, SizeIs(7));
+  EXPECT_THAT(take_failures(), IsEmpty());
+}
+
+TEST_P(LiveKitDataTest, PassesOnAPayloadOfTheMaximumSize) {
+  start_bridge();
+  lk::DataPacket packet;
+  packet.mutable_user()->set_topic(std::string(kMaxDataTopicBytes, 't'));
+  packet.mutable_user()->set_payload(std::string(kMaxDataBytes, 'x'));
+  ASSERT_TRUE(client_.send_message(now(), {kReliableLabel, packet.SerializeAsString()}, true));
+  run_steps(1s);
+  EXPECT_THAT(participants_[1].data_messages, SizeIs(1));
+}
+
+TEST_P(LiveKitDataTest, ReportsAPacketThatIsInvalidOrTooLong) {
+  start_bridge();
+  for (const size_t size : {10, 60'000}) {
+    ASSERT_TRUE(client_.send_message(now(), {kReliableLabel, std::string(size, '\xff')}, true));
+    run_steps(1s);
+    EXPECT_THAT(take_failures(), SizeIs(1)) << size;
+  }
+}
+
+TEST_P(LiveKitDataTest, ConfirmsATextOnlyOnceTheClientHasIt) {
+  uint32_t confirmed_sequence = 0;
+  start_bridge(
+      {.confirm_text = [&](uint32_t, uint32_t sequence) { confirmed_sequence = sequence; }});
+  bridge_.value().deliver_text(now(), {}, {2, "member 1", 7, "text"});
+  EXPECT_EQ(confirmed_sequence, 0);
+  run_steps(10ms);
+  EXPECT_EQ(confirmed_sequence, 7);
+}
+
+TEST_P(LiveKitDataTest, NextGatewayRepeatsNoTextAndNoMessageOfTheBackend) {
+  client::ReceivedData message{{.message_id = 1}};
+  message.backend_id = 99;
+  for (const bool is_resumed : {false, true}) {
+    const lk::SyncState state = describe_receive_states();
+    start_bridge(
+        {.state = saved_state_, .is_resumed = is_resumed, .confirm_text = [](auto, auto) {}});
+    bridge_.value().restore_channels(state);
+    message.message_id += uint64_t{1} << 32;
+    bridge_.value().deliver_message(now(), message);
+    bridge_.value().deliver_text(now(), {}, {2, "member 1", 7, "text"});
+    run_steps(10ms);
+    EXPECT_THAT(received_packets_, SizeIs(2));
+  }
+}
+
+TEST_P(LiveKitDataTest, OnlyAnAgentTranscribesAndNobodyUpdatesTheSpeakers) {
+  start_bridge();
+  for (const bool is_from_agent : {false, true}) {
+    // The fields `speaker` and `transcription` of a DataPacket.
+    for (const uint8_t tag : {0x1a, 0x3a}) {
+      client::ReceivedData message{
+          {.sender_id = 2, .topic = std::string(kPacketTopic), .payload = {tag, 0}}};
+      message.is_from_agent = is_from_agent;
+      bridge_.value().deliver_message(now(), message);
+      run_steps(10ms);
+      EXPECT_FALSE(received_packets_.back().has_speaker());
+      EXPECT_EQ(received_packets_.back().has_transcription(), is_from_agent && tag == 0x3a);
+    }
+  }
+}
+
+TEST_P(LiveKitDataTest, NamesNoHiddenSender) {
+  Participant& sender = add_participant(0, {.is_hidden = true});
+  sender.core.join(now());
+  start_bridge();
+  run_steps(1s);
+  bridge_.value().deliver_message(
+      now(), {{.sender_id = sender.member_id, .sender_identity = "supervisor", .message_id = 1}});
+  run_steps(10ms);
+  EXPECT_THAT(received_packets_.at(0).SerializeAsString(),
+              ::testing::Not(::testing::AnyOf(HasSubstr("supervisor"), HasSubstr("PA_"))));
 }
 
 TEST_P(LiveKitDataTest, SavesThatAnAssociationHasGapBlocks) {
@@ -207,7 +344,7 @@ TEST_P(LiveKitDataTest, RepeatsNothingThatTheSyncStateNames) {
   entry.set_last_seq(5);
   bridge_.value().restore_channels(state);
   for (const uint64_t id : {5, 6})
-    bridge_.value().deliver_message(now(), {.sender_id = 2, .message_id = id});
+    bridge_.value().deliver_message(now(), {{.sender_id = 2, .message_id = id}});
   run_steps(10ms);
   ASSERT_THAT(received_packets_, SizeIs(1));
   EXPECT_EQ(received_packets_[0].sequence(), 6);

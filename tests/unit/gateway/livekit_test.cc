@@ -1,5 +1,4 @@
 // LiveKit's signaling against a gateway core. tests/e2e/test_livekit.py has the real SDKs.
-#include "client/control/data_stream.h"
 #include "tests/unit/gateway/livekit_fixture.h"
 
 namespace listcast::gateway::livekit_testing {
@@ -365,16 +364,6 @@ TEST_P(LiveKitTest, TracksThatEndBeforeTheirOfferUseUpNeitherTheLimitNorSections
         client.take_responses(lk::SignalResponse::kAnswer).at(0).answer().sdp();
     EXPECT_EQ(webrtc::parse_offer(answer).sections.back().is_stopped, mid >= 10);
   }
-}
-
-TEST_P(LiveKitTest, KeepsOneWindowPerSenderForAClientWithoutDataChannels) {
-  LiveKitDataBridge bridge(add_participant(0).core,
-                           {.send_packet = [](ConnectionRole, ByteView) {}});
-  for (uint64_t id = 1; id <= 1000; ++id) {
-    for (const uint32_t sender_id : {1, 2})
-      bridge.deliver_message(now(), {.sender_id = sender_id, .message_id = id});
-  }
-  EXPECT_EQ(bridge.get_waiting_count(), 2 * client::kDataWindowSize);
 }
 
 TEST_P(LiveKitTest, AnswersAnUnsupportedRequest) {

@@ -31,13 +31,15 @@ class PublicationTest : public client::CallFixture,
   }
 
   void send_event(const Event&) override {}
-  bool is_backlogged() const override { return false; }
+  // The participant takes the rosters of the core, so a member has nothing to report.
+  bool is_backlogged() const override { return true; }
   void handle_media_output(TimePoint, TimePoint) override {}
   void deliver_video(TimePoint, const rtp::SourcePacket&, bool) override {}
   void deliver_gap(const Gap&) override {}
   void handle_joined() override {}
   void handle_left() override {}
   void handle_state(const std::string&) override {}
+  void send_record(const std::string& /*state*/) override {}
   void send_error(const SignalingError&, std::string_view, bool) override {}
 
   webrtc::BrowserStub browser_;
@@ -92,6 +94,22 @@ TEST_P(PublicationTest, SenderReportBehindAFrameOfASlowSourceDiscardsNothing) {
     run_for(1s);
   }
   EXPECT_EQ(participants_[1].get_flow(sender, 0).deliveries.size(), 30);
+}
+
+TEST_P(PublicationTest, LeaveOfALiveKitClientFollowsItsReliableMessages) {
+  client::Participant& sender = participants_[0];
+  VideoScheduler scheduler;
+  SourcePacketCache source_packets;
+  CallMember member(sender.core, "", browser_.connection, tracks_, scheduler, *this, source_packets,
+                    *this);
+  for (int index = 0; index < 20; ++index) sender.core.send_data(now(), Bytes(kMaxDataBytes), {});
+  member.leave_call(now(), /*awaits_data=*/true);
+  for (int step = 0; step < 50; ++step) {
+    run_for(100ms);
+    member.handle_timeout(now());
+  }
+  EXPECT_EQ(participants_[1].data_messages.size(), 20);
+  EXPECT_EQ(participants_[1].core.get_roster().members.size(), 1);
 }
 
 }  // namespace
