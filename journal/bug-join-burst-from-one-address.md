@@ -32,4 +32,4 @@ All 192 LiveKit joins succeed, the last after 3.5 to 4.7 s.
 
 **Tests.** `test_join_bursts.py` and `test_livekit_join_waits_for_a_full_handshake_queue` fail without the fix. `HandshakeQueueTest` and `LargeRequestsHaveALimitOfTheirOwn` cover the new bounds.
 
-**Cost.** The memory in the table. **Not covered:** a flood above the gateway's rate of TLS handshakes still keeps out some new connections of its own address.
+**Cost.** The memory in the table. **Not covered:** a flood above the gateway's rate of TLS handshakes still keeps out some new connections of its own address, and so do more newer connections than the limit during one handshake.

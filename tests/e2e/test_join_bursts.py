@@ -23,9 +23,9 @@ OpenConnections = Callable[[int], list[ssl.SSLSocket]]
 
 
 @pytest.fixture
-def cluster(make_cluster: Callable[..., Cluster]) -> Cluster:
+def cluster(make_cluster: Callable[..., Cluster], request: pytest.FixtureRequest) -> Cluster:
     generated = make_cluster(site_count=1, replica_count=1, gateways_per_site=1)
-    start_with_tls(generated, "--threads=1")
+    start_with_tls(generated, "--threads=1", *getattr(request, "param", []))
     return generated
 
 
@@ -58,13 +58,30 @@ def test_all_browsers_load_the_page(open_connections: OpenConnections) -> None:
         assert connection.recv(12) == b"HTTP/1.1 200"
 
 
+@pytest.mark.parametrize(
+    "cluster",
+    [
+        pytest.param([], id="within_the_limit"),
+        pytest.param(
+            ["--max-connections=2"],
+            id="beyond_the_limit",
+            marks=pytest.mark.xfail(
+                reason="the address's oldest handshake is closed", raises=OSError, strict=True
+            ),
+        ),
+    ],
+    indirect=True,
+    scope="function",
+)
 def test_join_outlasts_unfinished_requests_of_its_address(
     cluster: Cluster, open_connections: OpenConnections
 ) -> None:
     token = cluster.create_token("demo", "ann")
     [stream, *others] = open_connections(BROWSER_COUNT * CONNECTIONS_PER_BROWSER)
     for other in others:
-        other.sendall(b"GET / HTTP/1.1\r\n")
+        # The gateway may close any of these.
+        with contextlib.suppress(OSError):
+            other.sendall(b"GET / HTTP/1.1\r\n")
     connection = websocket.create_connection("wss://gateway/v1/signal", socket=stream)
     connection.send(json.dumps({"type": "join", "token": token}))
     while (message := json.loads(connection.recv()))["type"] != "joined":
