@@ -183,7 +183,7 @@ void ClientPool::handle_result(TimePoint now, Client& client,
                                const membership::RequestResult& result) {
   Measurements& measurements = run_.measurements;
   if (result.outcome == Outcome::kUnknown) return;
-  if (result.operation == Operation::kJoin && result.outcome == Outcome::kRefused) {
+  if (result.operation == Operation::kJoin && result.outcome != Outcome::kSaved) {
     ++measurements.refused_join_count;
     return join_queue_.push_back(&client);
   }
@@ -210,7 +210,7 @@ void ClientPool::handle_result(TimePoint now, Client& client,
   const membership::Member* member =
       client.core->get_roster().find_member(client.core->get_member_id());
   // The roster must hold every change of this member that is no longer pending.
-  if (result.outcome == Outcome::kRefused || member == nullptr ||
+  if (result.outcome != Outcome::kSaved || member == nullptr ||
       member->filter_version + client.request_times.size() < client.filter_count) {
     ++measurements.error_count;
   } else if (is_read) {

@@ -38,6 +38,7 @@ enum {
   LISTCAST_DIRECTORY_UNAVAILABLE = 11,
   LISTCAST_SUPERSEDED = 12,
   LISTCAST_QUEUE_FULL = 13,
+  LISTCAST_UNCONFIRMED = 14,
   // The request is neither saved nor refused yet, and may still take effect.
   LISTCAST_TIMEOUT = 256,
   // The function is not allowed in a callback, with the context's threading mode, or after fork.
@@ -61,7 +62,12 @@ enum {
   LISTCAST_SOURCE_SCREEN = 4,
   LISTCAST_SOURCE_SCREEN_AUDIO = 8,
 };
-enum { LISTCAST_OUTCOME_SAVED, LISTCAST_OUTCOME_REFUSED, LISTCAST_OUTCOME_UNKNOWN };
+enum {
+  LISTCAST_OUTCOME_SAVED,
+  LISTCAST_OUTCOME_REFUSED,
+  LISTCAST_OUTCOME_UNKNOWN,
+  LISTCAST_OUTCOME_UNCONFIRMED
+};
 enum { LISTCAST_FILTER_EXCLUDE, LISTCAST_FILTER_INCLUDE };
 enum { LISTCAST_STATE_IDLE, LISTCAST_STATE_JOINING, LISTCAST_STATE_JOINED, LISTCAST_STATE_LEAVING };
 enum { LISTCAST_REMOVAL_REMOVED, LISTCAST_REMOVAL_REPLACED, LISTCAST_REMOVAL_FAILED };
@@ -131,7 +137,7 @@ typedef struct ListcastRequestResult {
   const char* message;
   uint32_t member_id;
   uint32_t kind;     // LISTCAST_REQUEST_*
-  uint32_t outcome;  // LISTCAST_OUTCOME_SAVED, _REFUSED or _UNKNOWN
+  uint32_t outcome;  // LISTCAST_OUTCOME_*
   ListcastStatus error;
 } ListcastRequestResult;
 

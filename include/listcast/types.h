@@ -47,6 +47,8 @@ enum class ErrorCode : std::uint8_t {
   kSuperseded,
   // Too many reliable data messages await their results.
   kQueueFull,
+  // See RequestOutcome::kUnconfirmed.
+  kUnconfirmed,
 };
 
 constexpr std::string_view to_string(ErrorCode code) {
@@ -63,7 +65,8 @@ constexpr std::string_view to_string(ErrorCode code) {
                                          "call_full",
                                          "directory_unavailable",
                                          "superseded",
-                                         "queue_full"};
+                                         "queue_full",
+                                         "unconfirmed"};
   return kNames[static_cast<std::size_t>(code)];
 }
 
@@ -89,6 +92,9 @@ enum class RequestOutcome : std::uint8_t {
   // The change may still take effect. The client keeps retrying and reports the same request
   // again once the outcome is known.
   kUnknown,
+  // The membership is over, and nobody knows whether the change took effect before that. It is
+  // final, and has ErrorCode::kUnconfirmed.
+  kUnconfirmed,
 };
 
 struct RequestResult {

@@ -102,7 +102,8 @@ void CallClient::on_request_completed(const RequestResult& result) {
       to_history_result(result.outcome), result.call_id, result.roster_version, result.member_id});
 
   const bool is_read = request.kind == history::RequestKind::kRead;
-  if (result.outcome == RequestOutcome::kRefused) {
+  if (result.outcome == RequestOutcome::kRefused ||
+      result.outcome == RequestOutcome::kUnconfirmed) {
     if (is_read) refused_reads_.push_back(request);
     schedule_retry();
   } else if (result.outcome == RequestOutcome::kSaved && !is_read) {

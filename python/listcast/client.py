@@ -45,8 +45,8 @@ class Request(NamedTuple):
     def wait(self, timeout: float = 10) -> None:
         """Returns once the request is saved. Not allowed in a handler.
 
-        Raises ListcastError with the reason of a refusal, or with ErrorCode.TIMEOUT if the outcome
-        is still unknown after `timeout` seconds.
+        Raises ListcastError with the reason of a refusal, with ErrorCode.UNCONFIRMED for that
+        outcome, or with ErrorCode.TIMEOUT if it is still unknown after `timeout` seconds.
         """
         remaining_ms = _native.convert_timeout(timeout)
         while True:

@@ -24,6 +24,7 @@ class ErrorCode(IntEnum):
     DIRECTORY_UNAVAILABLE = 11
     SUPERSEDED = 12
     QUEUE_FULL = 13
+    UNCONFIRMED = 14
     TIMEOUT = 256
     INVALID_STATE = 257
     SYSTEM_ERROR = 258
@@ -57,6 +58,7 @@ class RequestOutcome(IntEnum):
     SAVED = 0
     REFUSED = 1
     UNKNOWN = 2
+    UNCONFIRMED = 3
 
 
 class MembershipState(IntEnum):

@@ -177,6 +177,8 @@ void MemberCommand::join_call(io::EventLoop& loop, Client& client) const {
           select_exit_code(result.error),
           fmt::format("the join was refused ({}): {}", to_string(result.error), result.message));
     }
+    if (result.outcome == RequestOutcome::kUnconfirmed)
+      throw CommandError(ExitCode::kUnavailable, "the join is unconfirmed: " + result.message);
     if (io::read_clock() >= deadline) {
       throw CommandError(
           ExitCode::kUnavailable,

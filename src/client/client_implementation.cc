@@ -470,6 +470,7 @@ void ClientCore::Implementation::handle_result(TimePoint now, Membership& member
   if (request == membership.open_requests.end()) return;
   RequestResult report{request->id, request->kind, to_public_outcome(result.outcome),
                        to_error_code(result.reason), result.message};
+  if (report.outcome == RequestOutcome::kUnconfirmed) report.error = ErrorCode::kUnconfirmed;
   const membership::RosterVersion version = std::max(result.version, request->min_version);
   apply_token_verdict(request->token, report);
   request->is_reported_unknown = !is_final;

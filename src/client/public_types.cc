@@ -31,6 +31,7 @@ ErrorCode to_error_code(membership::RefusalReason reason) {
 
 RequestOutcome to_public_outcome(membership::Outcome outcome) {
   if (outcome == membership::Outcome::kSaved) return RequestOutcome::kSaved;
+  if (outcome == membership::Outcome::kUnconfirmed) return RequestOutcome::kUnconfirmed;
   return outcome == membership::Outcome::kRefused ? RequestOutcome::kRefused
                                                   : RequestOutcome::kUnknown;
 }

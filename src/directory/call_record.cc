@@ -230,7 +230,13 @@ void CallRecord::begin_change() {
   value_ = *base_;
   age_departures(value_, base_age_);
   age_revocations(value_, base_age_);
-  get_roster().removals.clear();
+  // A removed member may get only a later roster or its proof, and needs the reason.
+  std::erase_if(get_roster().removals, [&](const membership::Removal& removal) {
+    return std::ranges::none_of(value_.departures(), [&](const proto::Departure& departure) {
+      return MemberId{departure.removed_member().member_id()} == removal.member &&
+             !departure.is_of_ended_call();
+    });
+  });
   if (may_be_restored_) skip_lost_ids();
 }
 
@@ -346,11 +352,13 @@ void CallRecord::remove_member(MemberId id, RemovalReason reason) {
   const membership::Locators locators = member ? member->locators : membership::Locators{};
   if (member != nullptr) record_departed_profile(value_, *member);
   std::erase_if(roster.members, [&](const Member& other) { return other.id == id; });
-  if (roster.removals.size() < kMaxCallSize) roster.removals.push_back({id, reason});
+  if (roster.removals.size() >= kMaxCallSize) roster.removals.erase(roster.removals.begin());
+  roster.removals.push_back({id, reason});
   if (secret == secrets.end()) return;
   proto::Departure& departure =
       add_departure(value_, secret->incarnation(), secret->identity_hash(), version_);
   departure.set_token_sequence(secret->token_sequence());
+  if (secret->profile_refusal() == 0) departure.set_profile_sequence(secret->profile_sequence());
   if (reason != RemovalReason::kKicked && exceeds_default_revocation(secret->token(), clock_))
     *departure.mutable_token() = secret->token();
   departure.set_member_id(to_integer(id));

@@ -64,6 +64,7 @@ class CallRecord {
   OperationResult apply_join(const Operation& operation);
   OperationResult refuse_join(const Operation& operation, membership::RefusalReason reason);
   OperationResult apply_leave(const Operation& operation);
+  OperationResult report_cancellation(const Operation& operation) const;
   OperationResult apply_member_update(const Operation& operation);
   OperationResult apply_refresh(const Operation& operation);
   OperationResult apply_repeated_refresh(const Operation& operation);

@@ -76,6 +76,8 @@ membership::proto::Response describe_commit(const Commit& commit, uint64_t incar
     removal.set_member_id(departure->member_id());
     removal.set_reason(departure->reason());
     response.set_is_join_forgotten(departure->member_id() == 0 && !is_refusal(*departure));
+    if (departure->has_profile_sequence())
+      response.set_final_profile_sequence(departure->profile_sequence());
     // A former member may see the roster that removed it, and no later one.
     if (departure->member_id() != 0 && !departure->is_of_ended_call() &&
         departure->version() == value.version()) {

@@ -32,9 +32,7 @@ bool lacks_slot(const proto::CallValue& value, const Operation& join) {
   // A limit below this one, and a hidden member, are room state.
   if (!value.has_room_state() && value.members_size() < int{kMaxVisibleMemberCount}) return false;
   const std::optional<membership::Roster> roster = membership::decode_roster(value.roster());
-  membership::Member joiner = join.member;
-  apply_moderation(value, join, joiner);
-  return roster && !roster->has_slot_for(joiner);
+  return roster && !roster->has_slot_for(build_token_member(value, join));
 }
 
 }  // namespace

@@ -39,7 +39,7 @@ OperationResult CallRecord::apply_join(const Operation& operation) {
   }
   if (!can_add_departure(get_value(), get_unrecorded_age(), operation.identity_hash))
     return {Status::kRefused, RefusalReason::kOverloaded};
-  // A join that is removed at once is the one outcome that holds whether or not it took effect.
+  // The departure keeps it from taking effect, and tells the client that it may have done so.
   if (is_join_forgotten(operation)) {
     add_own_departure(operation).set_reason(to_integer(RemovalReason::kUnknown));
     return {Status::kSaved};
@@ -49,8 +49,7 @@ OperationResult CallRecord::apply_join(const Operation& operation) {
   if (has_revoked_token(operation)) return refuse_join(operation, RefusalReason::kInvalidToken);
 
   membership::Roster& roster = get_roster();
-  Member joiner = operation.member;
-  apply_moderation(get_value(), operation, joiner);
+  Member joiner = build_token_member(get_value(), operation);
   joiner.profile = select_join_profile(get_value(), roster, operation);
   if (const RefusalReason reason = check_member(joiner); reason != RefusalReason::kNone)
     return refuse_join(operation, reason);
@@ -109,7 +108,8 @@ OperationResult CallRecord::apply_leave(const Operation& operation) {
     remove_member(MemberId{secret->member_id()}, RemovalReason::kLeft);
     return {.status = Status::kSaved, .is_change = true};
   }
-  if (find_departure(get_value(), operation.requester) != nullptr) return {Status::kSaved};
+  if (find_departure(get_value(), operation.requester) != nullptr)
+    return report_cancellation(operation);
   // A join without an open attempt needs no departure that keeps it from taking effect.
   if (!operation.cancels_join || operation.has_open_attempt) {
     if (!can_add_departure(get_value(), get_unrecorded_age(), operation.identity_hash))
@@ -124,10 +124,24 @@ OperationResult CallRecord::apply_leave(const Operation& operation) {
   const Member* predecessor = get_roster().find_identity(operation.member.identity);
   if (predecessor == nullptr || has_revoked_token(operation) ||
       has_joined_later(predecessor->id, operation)) {
-    return {Status::kSaved};
+    return report_cancellation(operation);
   }
   remove_member(predecessor->id, RemovalReason::kReplaced);
   return {.status = Status::kSaved, .is_change = true};
+}
+
+// Without a valid token, a leave stops its own join and leaves the identity's earlier member.
+OperationResult CallRecord::report_cancellation(const Operation& operation) const {
+  const proto::Departure* departure = find_departure(get_value(), operation.requester);
+  const auto is_predecessor = [&](const proto::MemberSecret& member) {
+    return member.identity_hash() == operation.identity_hash &&
+           !has_joined_later(MemberId{member.member_id()}, operation);
+  };
+  if (operation.token_refusal != RefusalReason::kNone && departure != nullptr &&
+      is_refusal(*departure) && std::ranges::any_of(get_value().members(), is_predecessor)) {
+    return {Status::kRefusedForAllAttempts, operation.token_refusal};
+  }
+  return {Status::kSaved};
 }
 
 OperationResult CallRecord::apply_member_update(const Operation& operation) {
@@ -156,10 +170,10 @@ OperationResult CallRecord::apply_member_update(const Operation& operation) {
     edit_member(operation.requester)
         .set_has_home_site(std::exchange(member->locators.has_home_site, false));
   } else {
-    Member refreshed = update;
-    apply_moderation(get_value(), operation, refreshed);
-    // The member keeps the kind of slot that it has joined with.
-    refreshed.grants.is_hidden = member->grants.is_hidden;
+    Member refreshed = build_token_member(get_value(), operation);
+    // Only a repeated refresh, which cannot be refused, gets here without a slot.
+    if (!get_roster().has_slot_for(refreshed))
+      refreshed.grants.is_hidden = member->grants.is_hidden;
     member->grants = refreshed.grants;
   }
   proto::MemberSecret& changed = edit_member(operation.requester);
@@ -180,10 +194,10 @@ OperationResult CallRecord::apply_refresh(const Operation& operation) {
   const uint32_t sequence = operation.token_sequence;
   if (secret == nullptr) {
     const proto::Departure* departure = find_departure(get_value(), operation.requester);
-    const bool may_be_saved =
-        departure != nullptr
-            ? sequence <= departure->token_sequence()
-            : operation.has_open_attempt && operation.token_refusal == RefusalReason::kNone;
+    // Without a member's departure, the answer has no member id and so confirms nothing.
+    const bool may_be_saved = departure != nullptr && departure->member_id() != 0
+                                  ? sequence <= departure->token_sequence()
+                                  : operation.has_open_attempt;
     if (may_be_saved) return {Status::kSaved};
     return {Status::kRefusedForAllAttempts, RefusalReason::kNotMember};
   }
@@ -198,7 +212,9 @@ OperationResult CallRecord::apply_refresh(const Operation& operation) {
   if (reason == RefusalReason::kNone) reason = check_member({.grants = operation.member.grants});
   if (reason == RefusalReason::kNone) {
     if (sequence < secret->token_sequence()) return {Status::kSaved};
-    return apply_member_update(operation);
+    if (get_roster().has_slot_for(build_token_member(get_value(), operation)))
+      return apply_member_update(operation);
+    reason = RefusalReason::kCallFull;
   }
   if (!operation.has_open_attempt) return {Status::kRefused, reason};
   if (sequence > secret->refused_token_sequence())

@@ -145,12 +145,11 @@ void store_moderation(proto::CallValue& value, proto::Moderation entry) {
   if (get_stored_size(entry) != 0) *value.add_moderations() = std::move(entry);
 }
 
-void apply_moderation(const proto::CallValue& value, const Operation& operation,
-                      membership::Member& member) {
-  if (value.moderations().empty()) return;
+membership::Member build_token_member(const proto::CallValue& value, const Operation& operation) {
+  membership::Member member = operation.member;
+  if (value.moderations().empty()) return member;
   const proto::Moderation entry = read_moderation(value, member.identity);
   member.muted_sources = entry.muted_sources();
-  const Grants token_grants = member.grants;
   bool was_presented = false;
   for (const proto::GrantsDecision& decision : entry.decisions()) {
     was_presented |= decision.token_hash() == operation.token_hash;
@@ -158,9 +157,10 @@ void apply_moderation(const proto::CallValue& value, const Operation& operation,
         was_presented ? TokenOrder::kEarlier : compare_token(operation, decision.time_ms());
     if (order == TokenOrder::kLater) continue;
     GrantsUpdate update = select_grants(entry, decision.fields());
-    if (order == TokenOrder::kUnknown) restrict_update(update, token_grants);
+    if (order == TokenOrder::kUnknown) restrict_update(update, operation.member.grants);
     apply_update(update, member.grants);
   }
+  return member;
 }
 
 bool retains_decisions(const proto::CallValue& value, Duration elapsed) {

@@ -26,9 +26,8 @@ bool has_moderation_space(const proto::CallValue& value, const proto::Moderation
 // Replaces the identity's entry. One without a mute or a grant is erased.
 void store_moderation(proto::CallValue& value, proto::Moderation entry);
 
-// Gives `member`, which has the grants of the token of `operation`, what the backend has set.
-void apply_moderation(const proto::CallValue& value, const Operation& operation,
-                      membership::Member& member);
+// Returns the member of `operation`, with the mutes and grants that apply to its token.
+membership::Member build_token_member(const proto::CallValue& value, const Operation& operation);
 
 // Whether the call's last member has any of these decisions or a ProfileDecision, and has been gone
 // for less than kPurgeInterval. They then outlast the call, because a member that is alone ends it

@@ -227,6 +227,8 @@ void BrowserSession::send_error(const SignalingError& error, std::string_view re
   const std::string_view code = is_join_open ? "outcome_unknown" : error.get_code();
   ++resources_.error_counts[code];
   ErrorEvent event{code, error.what(), std::string(request_type), is_fatal};
+  event.is_by_backend =
+      code == "removed" && client_ && membership::is_by_backend(client_->core.get_removal_reason());
   if (is_full) event.retry_delay = Admission::draw_retry_delay(resources_.random);
   send_event(event);
   if (is_fatal) close_session();

@@ -373,10 +373,14 @@ void CallMember::on_request_completed(const RequestResult& result) {
   const SignalingError error(to_string(result.error), result.message);
   if (result.kind == RequestKind::kJoin && is_refused) {
     handler_.send_error(error, "join", true);
-  } else if (result.kind == RequestKind::kJoin && is_unknown) {
+  } else if (result.kind == RequestKind::kJoin && result.outcome != RequestOutcome::kSaved) {
     handler_.send_error(
         {"outcome_unknown", "no directory majority has answered; the join may have taken effect"},
         "join", true);
+  } else if (result.kind == RequestKind::kLeave && is_refused &&
+             result.error != ErrorCode::kNotJoined) {
+    // Only the cancellation of a join needs a valid token.
+    handler_.send_error(error, "cancel_join", true);
   } else if (result.kind == RequestKind::kLeave && !is_unknown) {
     handler_.handle_left();
   } else if (result.kind == RequestKind::kRefreshToken && !is_unknown) {

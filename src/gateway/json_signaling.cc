@@ -147,6 +147,7 @@ json describe(const ErrorEvent& event) {
                   {"fatal", event.is_fatal}};
   if (!event.request_type.empty()) message["request"] = event.request_type;
   if (event.retry_delay) message["retry_after_ms"] = *event.retry_delay / 1ms;
+  if (event.is_by_backend) message["by_backend"] = true;
   return message;
 }
 
@@ -244,7 +245,7 @@ std::string format_content(const RequestResultEvent& event) {
   const RequestResult& result = event.result;
   if (result.outcome == RequestOutcome::kUnknown) return "";
   json message = {{"type", "profile_result"}};
-  if (result.outcome == RequestOutcome::kRefused)
+  if (result.outcome != RequestOutcome::kSaved)
     message["error"] = {{"code", to_string(result.error)}, {"message", result.message}};
   return http::serialize_json(message);
 }

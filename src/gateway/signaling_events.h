@@ -98,6 +98,8 @@ struct ErrorEvent {
   // The WebSocket closes after it.
   bool is_fatal = false;
   std::optional<Duration> retry_delay;
+  // For the code "removed": it was a kick or the call's end, and no expiry.
+  bool is_by_backend = false;
 };
 
 // This event and the next four are sent when they differ from the previous one.

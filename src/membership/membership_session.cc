@@ -31,6 +31,9 @@ constexpr size_t kMaxMessageIdCount = 4096;
 // Further backend messages are ignored, and their replicas repeat them.
 constexpr size_t kMaxUnconfirmedMessageCount = 128;
 
+constexpr const char* kUnconfirmedMessage =
+    "not a member of the call, and it is unknown whether the request took effect before";
+
 // See RequestTracker::release_held_requests.
 bool is_serialized(std::optional<Operation> operation) {
   return operation == Operation::kRefreshToken || operation == Operation::kUpdateProfile;
@@ -353,9 +356,31 @@ void MembershipSession::report_saved(TimePoint now, RequestId id, RosterVersion 
   if (is_serialized(operation)) release_next_request(now);
 }
 
+void MembershipSession::report_unconfirmed(TimePoint now, RequestId id) {
+  tracker_.remove_request(now, id);
+  const auto entry = requests_.extract(id);
+  if (!entry) return;
+  events_.emplace_back(RequestResult{id, entry.mapped().operation, Outcome::kUnconfirmed,
+                                     RefusalReason::kNotMember, kUnconfirmedMessage});
+  if (state_ == State::kFinished) release_next_request(now);
+}
+
 void MembershipSession::release_next_request(TimePoint now) {
   if (state_ == State::kMember) tracker_.release_held_requests(now);
   if (state_ == State::kFinished && requests_.empty()) connections_.close_connections(now);
+}
+
+Outcome MembershipSession::decide_final_outcome(RequestId id, const ReportedRequest& request,
+                                                bool was_member) const {
+  if (request.operation == Operation::kLeave) return Outcome::kSaved;
+  // The owner keeps a filter for its next join, so it is never refused. A saved leave fulfills it.
+  if (request.operation == Operation::kSetSourceFilter && was_member)
+    return is_leaving_ ? Outcome::kSaved : Outcome::kUnconfirmed;
+  if (request.operation != Operation::kUpdateProfile || !tracker_.has_open_attempt(id))
+    return Outcome::kRefused;
+  if (!final_profile_sequence_ || *final_profile_sequence_ > request.sequence)
+    return Outcome::kUnconfirmed;
+  return *final_profile_sequence_ == request.sequence ? Outcome::kSaved : Outcome::kRefused;
 }
 
 void MembershipSession::finish_membership(TimePoint now) {
@@ -366,15 +391,15 @@ void MembershipSession::finish_membership(TimePoint now) {
       requests_.emplace(id, request);
       continue;
     }
+    const Outcome outcome = decide_final_outcome(id, request, was_member);
     tracker_.remove_request(now, id);
-    // A filter may have taken effect, and every later roster fulfills it.
-    if (request.operation == Operation::kLeave ||
-        (request.operation == Operation::kSetSourceFilter && was_member)) {
+    if (outcome == Outcome::kSaved) {
       events_.emplace_back(RequestResult{
           .request_id = id, .operation = request.operation, .version = final_version_});
     } else {
-      events_.emplace_back(RequestResult{id, request.operation, Outcome::kRefused,
-                                         RefusalReason::kNotMember, "not a member of the call"});
+      events_.emplace_back(RequestResult{
+          id, request.operation, outcome, RefusalReason::kNotMember,
+          outcome == Outcome::kRefused ? "not a member of the call" : kUnconfirmedMessage});
     }
   }
   tracker_.remove_request(now, locator_request_id_);
@@ -484,7 +509,11 @@ void MembershipSession::handle_response(TimePoint now, size_t rank,
   if (const auto request = requests_.find(response.request_id());
       request != requests_.end() && request->second.operation == Operation::kRefreshToken &&
       (response.has_removal() || state_ == State::kFinished)) {
-    report_saved(now, response.request_id(), response.roster_version());
+    if (response.has_removal() && response.removal().member_id() == 0) {
+      report_unconfirmed(now, response.request_id());
+    } else {
+      report_saved(now, response.request_id(), response.roster_version());
+    }
   }
   if (state_ == State::kFinished) return;
   if (response.has_removal()) return handle_removal_response(now, response);
@@ -582,8 +611,12 @@ void MembershipSession::handle_removal_response(TimePoint now, const proto::Resp
   const bool is_current_version =
       state_ == State::kMember && response.roster_version() >= roster_.version;
   if (is_leaving_ ? !answers_leave : !(answers_join || is_current_version)) return;
-  if (state_ != State::kMember &&
-      (response.removal().member_id() != 0 || response.is_join_forgotten())) {
+  if (response.has_final_profile_sequence())
+    final_profile_sequence_ = response.final_profile_sequence();
+  if (state_ != State::kMember && response.is_join_forgotten()) {
+    report_unconfirmed(now, join_id_);
+    if (answers_join) return finish_membership(now);
+  } else if (state_ != State::kMember && response.removal().member_id() != 0) {
     member_id_ = MemberId{response.removal().member_id()};
     report_saved(now, join_id_, response.roster_version());
   }

@@ -44,6 +44,7 @@ class MembershipSession final : ReplicaConnections::Listener, RequestTracker::Li
     Operation operation{};
     // For kRefreshToken.
     std::string token;
+    // See proto::Request.
     uint32_t sequence = 0;
   };
 
@@ -56,6 +57,7 @@ class MembershipSession final : ReplicaConnections::Listener, RequestTracker::Li
   RequestId add_request(TimePoint now, proto::Request request, std::optional<Operation> operation);
   void replace_internal_request(TimePoint now, RequestId& id, proto::Request request);
   void report_saved(TimePoint now, RequestId id, RosterVersion version);
+  void report_unconfirmed(TimePoint now, RequestId id);
   // A token refresh or a profile update was added, or has ended.
   void release_next_request(TimePoint now);
 
@@ -64,6 +66,8 @@ class MembershipSession final : ReplicaConnections::Listener, RequestTracker::Li
   void confirm_message(TimePoint now, uint64_t id);
   // Ends the incarnation and resolves its pending requests.
   void finish_membership(TimePoint now);
+  // Returns the outcome of a request that is pending at that end.
+  Outcome decide_final_outcome(RequestId id, const ReportedRequest& request, bool was_member) const;
   void handle_removal(TimePoint now, RemovalReason reason, RosterVersion version,
                       const Roster& latest_roster);
   std::optional<Roster> parse_newer_roster(ByteView signed_roster) const;
@@ -123,6 +127,8 @@ class MembershipSession final : ReplicaConnections::Listener, RequestTracker::Li
   std::string removal_proof_;
   // The version at which the directory confirmed that this incarnation is not a member.
   RosterVersion final_version_ = 0;
+  // See proto::Response.
+  std::optional<uint32_t> final_profile_sequence_;
   auth::Ticket ticket_;
   uint32_t ticket_key_id_ = 0;
   TimePoint renewal_time_ = kNever;

@@ -12,7 +12,7 @@ const char* to_string(Operation operation) {
 }
 
 const char* to_string(Outcome outcome) {
-  constexpr std::array kNames = {"saved", "refused", "unknown"};
+  constexpr std::array kNames = {"saved", "refused", "unknown", "unconfirmed"};
   return kNames.at(to_integer(outcome));
 }
 

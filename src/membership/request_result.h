@@ -27,6 +27,8 @@ enum class Outcome : uint8_t {
   kRefused,
   // No answer within 3 s. The client keeps retrying, and reports a final outcome later.
   kUnknown,
+  // The membership is over, and nobody knows whether the request took effect before that. Final.
+  kUnconfirmed,
 };
 
 enum class RefusalReason : uint8_t {

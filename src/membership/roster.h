@@ -100,6 +100,10 @@ enum class RemovalReason : uint8_t {
   kUnknown,
 };
 
+inline bool is_by_backend(RemovalReason reason) {
+  return reason == RemovalReason::kKicked || reason == RemovalReason::kCallEnded;
+}
+
 // Returns a snake_case name, such as "call_ended".
 const char* to_string(RemovalReason reason);
 
@@ -138,7 +142,7 @@ struct Roster {
   RosterVersion version = 0;
   // In ascending order of id, with distinct identities.
   std::vector<Member> members;
-  // The members that this version removed.
+  // The members that this version removed, after the recent ones that did not leave by themselves.
   std::vector<Removal> removals;
   CallSettings settings;
   // A Unix time, or 0 if it is unknown.

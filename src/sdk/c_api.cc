@@ -30,12 +30,12 @@ namespace {
 static_assert(LISTCAST_MAX_PAYLOAD_BYTES == kMaxPayloadBytes);
 static_assert(LISTCAST_MAX_DATA_BYTES == kMaxDataBytes);
 static_assert(LISTCAST_UNLIMITED_BIT_RATE == kUnlimitedBitRate);
-static_assert(LISTCAST_QUEUE_FULL == to_integer(ErrorCode::kQueueFull));
+static_assert(LISTCAST_UNCONFIRMED == to_integer(ErrorCode::kUnconfirmed));
 static_assert(LISTCAST_THREADING_APPLICATION_LOOP == to_integer(Threading::kApplicationLoop));
 static_assert(LISTCAST_REQUEST_UPDATE_PROFILE == to_integer(RequestKind::kUpdateProfile));
 static_assert(LISTCAST_SOURCE_SCREEN_AUDIO == to_mask(TrackSource::kScreenAudio));
 static_assert(LISTCAST_DIAGNOSTIC_NODE_LIST == to_integer(DiagnosticKind::kNodeList));
-static_assert(LISTCAST_OUTCOME_UNKNOWN == to_integer(RequestOutcome::kUnknown));
+static_assert(LISTCAST_OUTCOME_UNCONFIRMED == to_integer(RequestOutcome::kUnconfirmed));
 static_assert(LISTCAST_FILTER_INCLUDE == to_integer(SourceFilter::Mode::kInclude));
 static_assert(LISTCAST_STATE_LEAVING == to_integer(MembershipState::kLeaving));
 static_assert(LISTCAST_REMOVAL_FAILED == to_integer(RemovalReason::kFailed));
@@ -151,7 +151,7 @@ const char* listcast_get_status_name(ListcastStatus status) {
   if (status == LISTCAST_TIMEOUT) return "timeout";
   if (status == LISTCAST_INVALID_STATE) return "invalid_state";
   if (status == LISTCAST_SYSTEM_ERROR) return "system_error";
-  if (status < 0 || status > LISTCAST_SUPERSEDED) return "unknown";
+  if (status < 0 || status > LISTCAST_UNCONFIRMED) return "unknown";
   return to_string(static_cast<ErrorCode>(status)).data();  // A view of a whole string literal
 }
 

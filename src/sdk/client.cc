@@ -167,9 +167,7 @@ ClientStatistics Client::get_statistics() const {
 
 bool Client::is_removed_by_backend() const {
   const Access access(*driver_, *hosted_);
-  const membership::RemovalReason reason = hosted_->get_core().get_removal_reason();
-  return reason == membership::RemovalReason::kKicked ||
-         reason == membership::RemovalReason::kCallEnded;
+  return membership::is_by_backend(hosted_->get_core().get_removal_reason());
 }
 
 }  // namespace listcast

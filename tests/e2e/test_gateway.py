@@ -130,7 +130,7 @@ def test_record_admits_one_standby_and_is_not_renewed_after_a_kick(cluster: Clus
     join_call(cluster, "ann", SECOND).read_message("joined")
     standbys[-1].send_message("resume", record=record)
     messages = [json.loads(text) for text in iter(standbys[-1].socket.recv, "")]
-    assert messages[-1]["code"] == "removed"
+    assert messages[-1]["code"] == "removed" and messages[-1]["by_backend"]
     assert "resumption" not in [message["type"] for message in messages]
 
 

@@ -9,6 +9,7 @@ import time
 from pathlib import Path
 from typing import Any
 
+import jwt
 import listcast
 import pytest
 import websocket
@@ -511,6 +512,17 @@ def test_another_gateway_cancels_only_the_joins_of_the_same_page(cluster: Cluste
         fields = {"token": token, "page_id": page_id, "join_count": join_count}
         Connection(cluster, SECOND, "cancel_join", **fields).read_message("left")
     assert list_members(cluster) == ["bob"]
+
+
+def test_cancellation_with_an_expired_token_is_an_error(cluster: Cluster) -> None:
+    join = {"page_id": 5, "join_count": 1}
+    token = cluster.create_token("demo", "ann")
+    Connection(cluster, FIRST, "join", token=token, **join).read_message("joined")
+    cluster.stop_node(FIRST, signal.SIGKILL)
+    key = cluster.read_keys()["token"][0]
+    token = jwt.encode({"call": "demo", "sub": "ann", "exp": 1}, key["secret"], "HS256")
+    error = Connection(cluster, SECOND, "cancel_join", token=token, **join).read_message("error")
+    assert (error["code"], error["request"]) == ("token_expired", "cancel_join")
 
 
 def test_full_gateway_saves_a_leave(cluster: Cluster) -> None:

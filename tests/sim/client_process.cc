@@ -18,9 +18,9 @@ constexpr Duration kMinMoveInterval = 60s;
 constexpr Duration kNatMappingTimeout = 30s;
 constexpr std::string_view kRequestNames[] = {"join",        "leave",       "source leave",
                                               "source join", "repeat join", "read"};
-constexpr std::string_view kOutcomeNames[] = {"saved", "refused", "unknown"};
+constexpr std::string_view kOutcomeNames[] = {"saved", "refused", "unknown", "unconfirmed"};
 constexpr history::Result kResults[] = {history::Result::kSaved, history::Result::kRefused,
-                                        history::Result::kUnknown};
+                                        history::Result::kUnknown, history::Result::kUnknown};
 
 }  // namespace
 
@@ -184,8 +184,8 @@ void ClientProcess::on_request_completed(const RequestResult& result) {
   world.get_history().add_event(history::Outcome{
       get_time_ns(), result.request_id, request.incarnation, kResults[to_integer(result.outcome)],
       result.call_id, result.roster_version, result.member_id});
-  if (result.outcome == RequestOutcome::kRefused && request.kind == RequestKind::kJoin &&
-      request.incarnation == incarnation_ && !has_left_) {
+  if (result.error != ErrorCode::kOk && result.outcome != RequestOutcome::kUnknown &&
+      request.kind == RequestKind::kJoin && request.incarnation == incarnation_ && !has_left_) {
     // The retry is a new incarnation.
     has_left_ = true;
     schedule_join(world.draw_duration(100ms, 500ms));

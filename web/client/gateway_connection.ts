@@ -52,6 +52,8 @@ export class GatewayConnection {
   openJoin?: JoinParameters;
   /** How long to wait before another request, if the gateway has refused this one for its load. */
   retryDelayMs?: number;
+  /** Whether its error `removed` was a kick or the end of the call, and no expiry. */
+  isRemovedByBackend = false;
   /** The gateway's URL. Until the socket opens, it is that of the first candidate. */
   url: string;
   /** Whether another gateway gets the join if this one stays silent for about a second. */
@@ -282,6 +284,7 @@ export class GatewayConnection {
       (message.fatal || ["offer", "state"].includes(message.request ?? ""))
     ) {
       this.retryDelayMs = message.retry_after_ms;
+      this.isRemovedByBackend = message.by_backend ?? false;
       return this.reportFailure(message.code, message.message);
     }
     if (message.type === "heartbeat") {

@@ -673,7 +673,7 @@ export class GatewaySession {
     // The age of the record is the time without a gateway, also while the page did not run.
     const recordAgeMs = Date.now() - this.recordTime;
     if (
-      (error.code === "removed" && recordAgeMs >= RECONNECTION_TIMEOUT_MS) ||
+      (error.code === "removed" && !active?.isRemovedByBackend && recordAgeMs >= RECONNECTION_TIMEOUT_MS) ||
       (error.code === "invalid_record" && recordAgeMs >= MIN_RECORD_LIFETIME_MS)
     ) {
       const message = "the membership has ended while the browser was suspended or offline";

@@ -170,7 +170,15 @@ export type GatewayMessage =
   | { type: "profile_result"; error?: { code: string; message: string } }
   | ({ type: "data_result" } & DataResult)
   | { type: "resumption"; record: string; ice_servers?: RTCIceServer[] }
-  | { type: "error"; code: string; message: string; fatal: boolean; request?: string; retry_after_ms?: number };
+  | {
+      type: "error";
+      code: string;
+      message: string;
+      fatal: boolean;
+      request?: string;
+      retry_after_ms?: number;
+      by_backend?: boolean;
+    };
 
 export interface JoinParameters {
   token: string;

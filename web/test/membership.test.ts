@@ -27,6 +27,16 @@ test("a record that has waited in the socket during a suspension is not taken fo
   deepEqual(service.events.slice(-1), ["disconnected: expired"]);
 });
 
+test("a kick during a long suspension is no expiry", async () => {
+  const service = new FakeService(1, 1);
+  await service.connectRoom();
+  service.clock.nowMs += 65_000;
+  const error = { type: "error", code: "removed", message: "", fatal: true, by_backend: true } as const;
+  service.getGateway("a0").sendMessage(error);
+  await service.clock.runFor(100);
+  deepEqual(service.events.slice(-1), ["disconnected: removed"]);
+});
+
 for (const [suspensionMs, code] of [
   [20_000, "removed"],
   [65_000, "expired"],

@@ -55,9 +55,16 @@ class JoinOutcomeTest : public DirectoryTest {
   std::vector<Datagram> delayed_datagrams;
 };
 
-class LostAnswerTest : public JoinOutcomeTest, public ::testing::WithParamInterface<Duration> {};
+class LostAnswerTest : public JoinOutcomeTest, public ::testing::WithParamInterface<Duration> {
+ protected:
+  // Only the departure shows that the join took effect.
+  static bool has_departure() { return GetParam() < membership::kPurgeInterval; }
+  static Outcome get_expected_outcome() {
+    return has_departure() ? Outcome::kSaved : Outcome::kUnconfirmed;
+  }
+};
 
-TEST_P(LostAnswerTest, KickedJoinIsSavedAndRemoved) {
+TEST_P(LostAnswerTest, KickedJoinIsNotRepeated) {
   start_cluster();
   join("alice");
   TestClient& bob = start_unanswered_join(make_token("bob"));
@@ -65,8 +72,9 @@ TEST_P(LostAnswerTest, KickedJoinIsSavedAndRemoved) {
   run_for(GetParam());
   add_departures(5);
   heal_network();
-  EXPECT_EQ(wait_for_result(bob, bob.join_id, true).outcome, Outcome::kSaved);
-  EXPECT_EQ(bob.removal, GetParam() < 10min ? RemovalReason::kKicked : RemovalReason::kUnknown);
+  EXPECT_EQ(wait_for_result(bob, bob.join_id, true).outcome, get_expected_outcome());
+  EXPECT_EQ(bob.removal, has_departure() ? std::optional(RemovalReason::kKicked) : std::nullopt);
+  EXPECT_THAT(read_identities(0), ElementsAre("alice"));
 }
 
 TEST_P(LostAnswerTest, JoinRevivesNoEndedCall) {
@@ -77,8 +85,8 @@ TEST_P(LostAnswerTest, JoinRevivesNoEndedCall) {
   run_for(GetParam());
   add_departures(1);
   heal_network();
-  EXPECT_EQ(wait_for_result(bob, bob.join_id, true).outcome, Outcome::kSaved);
-  EXPECT_TRUE(bob.removal);
+  EXPECT_EQ(wait_for_result(bob, bob.join_id, true).outcome, get_expected_outcome());
+  EXPECT_EQ(bob.removal.has_value(), has_departure());
   EXPECT_THAT(read_identities(0), IsEmpty());
 }
 
@@ -91,7 +99,7 @@ TEST_P(LostAnswerTest, CancelledJoinGetsAFinalOutcome) {
   add_departures(5);
   heal_network();
   EXPECT_EQ(wait_for_result(bob, leave_id, true).outcome, Outcome::kSaved);
-  EXPECT_EQ(wait_for_result(bob, bob.join_id, true).outcome, Outcome::kSaved);
+  EXPECT_EQ(wait_for_result(bob, bob.join_id, true).outcome, get_expected_outcome());
 }
 
 // The second outage outlasts the departure, and the third the call's record.
@@ -105,7 +113,7 @@ TEST_F(JoinOutcomeTest, JoinIsNotRepeatedAfterChurnHasDisplacedItsDeparture) {
   leave(join("bob"));
   add_departures(250);
   heal_network();
-  EXPECT_EQ(wait_for_result(bob, bob.join_id, true).outcome, Outcome::kSaved);
+  EXPECT_EQ(wait_for_result(bob, bob.join_id, true).outcome, Outcome::kUnconfirmed);
   EXPECT_THAT(read_identities(0), ElementsAre("alice"));
 }
 
@@ -124,7 +132,7 @@ TEST_F(JoinOutcomeTest, JoinThatNeverArrivedTakesEffectAfterAnOutageAndRestarts)
 }
 
 // The directory cannot tell whether the join has taken effect in a call that it has purged since.
-TEST_F(JoinOutcomeTest, KnownIssueJoinWithoutAnAnswerForAPurgeIntervalIsReportedAsSavedAndRemoved) {
+TEST_F(JoinOutcomeTest, JoinWithoutAnAnswerForAPurgeIntervalIsUnconfirmed) {
   purge_interval = 20s;
   start_cluster(3, 3, 1);
   leave(join("alice"));
@@ -135,8 +143,10 @@ TEST_F(JoinOutcomeTest, KnownIssueJoinWithoutAnAnswerForAPurgeIntervalIsReported
   ASSERT_EQ(get_status(0).record_count, 0);
   heal_network();
   run_for(5s);
-  const bool is_saved = bob.find_result(bob.join_id).value().outcome == Outcome::kSaved;
-  testing::expect_known_issue([&] { EXPECT_EQ(is_saved, bob.core->is_member()); });
+  EXPECT_EQ(bob.find_result(bob.join_id).value().outcome, Outcome::kUnconfirmed);
+  EXPECT_FALSE(bob.core->is_member());
+  EXPECT_FALSE(bob.removal);
+  EXPECT_THAT(read_identities(0), IsEmpty());
 }
 
 TEST_F(JoinOutcomeTest, CancelledJoinThatNeverArrivedIsRefused) {
@@ -364,7 +374,7 @@ TEST_F(JoinOutcomeTest, RequestsThatARemovalOvertakesReportWhetherTheyTookEffect
     run_for(200ms);
     bob.core->accept_removal_proof(network.now, as_bytes(alice.core->get_removal_proof()));
     heal_network();
-    EXPECT_EQ(wait_for_result(bob, filter_id, true).outcome, Outcome::kSaved);
+    EXPECT_EQ(wait_for_result(bob, filter_id, true).outcome, Outcome::kUnconfirmed);
     EXPECT_EQ(wait_for_result(bob, refresh_id, true).outcome,
               has_arrived ? Outcome::kSaved : Outcome::kRefused);
     run_for(1s);
