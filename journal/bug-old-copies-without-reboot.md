@@ -43,10 +43,5 @@ unnoticed rollback now hide the receipts, as clients of 0.5.0 would. An old disk
 change is unreachable until t''. Up to t'' each replica has the same files, memory, clocks and messages in both, so it acts alike. If it answers a join before t'' in history 1, it does so without the change in history 2.
 A witness may be gone for good, so no finite wait separates them. It is the argument of [restored memory](bug-memory-restore.md), and `KnownIssueCopiesOfMostDisksLookLikeAPowerLoss` keeps it.
 
-A wait for members would shorten the time before the stop, which is up to one poll interval, and prolong every true power loss by as much. It was not built.
-
-**Witnesses that are not used,** although no proof excludes them:
-
-- a node, if the replica rebooted between the copy and the rollback, because it cannot tell that from an abandoned history. Across a cold start the timelines differ, which stops the shard unless all replicas were rolled back;
-- a member of release 0.5.0, or one that returns only after a second cold start;
-- a member, if one replica kept running. That replica is a witness unless it was cut off from the others.
+Release 0.6.0 did not wait for members, and left three kinds of witness unused: a node after a reboot between the copy and the rollback, a member after a second cold start, and a member beside a replica that kept running.
+[A later change](bug-rollback-witnesses.md) uses them. A member of release 0.5.0 has no receipt.

@@ -74,7 +74,8 @@ membership::MemberCredentials read_credentials(const proto::ResumptionState& sta
           copy_bytes(state.signed_roster()),
           {copy_bytes(state.ticket_credential()), read_key(state.ticket_secret())},
           state.ticket_key_id(),
-          static_cast<uint32_t>(epoch << kShortEpochShift)};
+          static_cast<uint32_t>(epoch << kShortEpochShift),
+          state.commit_receipt()};
 }
 
 }  // namespace
@@ -108,6 +109,7 @@ std::string ClientCore::Implementation::export_state() const {
   state.set_ticket_credential(std::string(as_text(credentials.ticket.credential)));
   state.set_ticket_secret(std::string(as_text(credentials.ticket.secret)));
   state.set_ticket_key_id(credentials.ticket_key_id);
+  state.set_commit_receipt(credentials.commit_receipt);
   state.set_secret_key(std::string(as_text(session->get_secret_key())));
   encode_settings(settings, state);
   for (const RelayId relay : session->get_locators().relays) state.add_relays(to_integer(relay));

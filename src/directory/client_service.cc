@@ -447,6 +447,11 @@ void ClientService::submit_request(ClientSession& client, const Request& request
       return send_refusal(client, request_id, request.attempt(), Response::ATTEMPT_REFUSED,
                           *refusal);
     }
+    // The client repeats a pending request.
+    if (operation.presents_token() && kind != Request::LEAVE &&
+        must_await_witnesses(*client.shard, operation.token)) {
+      return send_pending_response(client, request_id);
+    }
     client.pending_attempts[request_id] = request.attempt();
     archive_.submit_operation(*client.shard, client.call_name, std::move(operation),
                               [this, id = client.id, request_id, kind](const auto& result) {
@@ -454,12 +459,15 @@ void ClientService::submit_request(ClientSession& client, const Request& request
                               });
   }
   const bool is_read = kind == Request::READ || kind == Request::RENEW;
-  if ((is_retransmission || !is_read) && client.pending_attempts.contains(request_id)) {
-    Response response;
-    response.set_request_id(request_id);
-    response.set_status(Response::PENDING);
-    send_response(context_.now, client, response);
-  }
+  if ((is_retransmission || !is_read) && client.pending_attempts.contains(request_id))
+    send_pending_response(client, request_id);
+}
+
+void ClientService::send_pending_response(ClientSession& client, uint64_t request_id) const {
+  Response response;
+  response.set_request_id(request_id);
+  response.set_status(Response::PENDING);
+  send_response(context_.now, client, response);
 }
 
 void ClientService::handle_result(uint64_t client_id, uint64_t request_id, Request::Kind kind,

@@ -66,6 +66,7 @@ class ClientService final : private link::EndpointHandler {
   // Repeats `refusal` of an unauthorized session once a majority has confirmed it.
   void confirm_refusal(const ClientSession& client, const Request& request, const Refusal& refusal);
   void submit_request(ClientSession& client, const Request& request);
+  void send_pending_response(ClientSession& client, uint64_t request_id) const;
   void handle_result(uint64_t client_id, uint64_t request_id, Request::Kind kind,
                      const OperationResult& result);
   void send_refusal(ClientSession& client, uint64_t request_id, uint32_t attempt,

@@ -1,6 +1,9 @@
 #include "directory/commit_receipts.h"
 
+#include <ranges>
+
 #include "crypto/keys.h"
+#include "directory/timeline.h"
 
 namespace listcast::directory {
 namespace {
@@ -9,23 +12,46 @@ using membership::proto::CommitReceipt;
 
 uint64_t compute_tag(const cluster::SecretKey& key, const std::string& call_name,
                      const CommitReceipt& receipt) {
-  Bytes fields(2 * sizeof(uint64_t) + call_name.size());
+  const bool has_origin = receipt.has_inherited_counter();
+  Bytes fields((has_origin ? 4 : 2) * sizeof(uint64_t) + call_name.size());
   ByteWriter writer(fields);
   writer.write<uint64_t>(receipt.timeline_id());
   writer.write<uint64_t>(receipt.version());
+  if (has_origin) {
+    writer.write<uint64_t>(receipt.origin_id());
+    writer.write<uint64_t>(receipt.inherited_counter());
+  }
   writer.write_bytes(as_bytes(call_name));
-  return ByteReader(crypto::derive_key(key.secret, "listcast commit receipt 1", fields))
-      .read<uint64_t>();
+  const char* label = has_origin ? "listcast commit receipt 2" : "listcast commit receipt 1";
+  return ByteReader(crypto::derive_key(key.secret, label, fields)).read<uint64_t>();
+}
+
+// Returns the cold start that had to find the commit of `receipt`, or null.
+const proto::ColdStart* find_cold_start(const proto::Timeline& timeline,
+                                        const CommitReceipt& receipt) {
+  const auto has_id = [&](const auto& ids) {
+    return std::ranges::count(ids, receipt.timeline_id()) > 0;
+  };
+  if (has_id(timeline.ids()) || timeline.cold_starts().empty()) return nullptr;
+  for (const proto::ColdStart& cold_start : std::views::reverse(timeline.cold_starts())) {
+    if (has_id(cold_start.previous_ids())) return &cold_start;
+  }
+  // The disks predate that timeline. If they have more than it inherited, it was the one that began
+  // on old copies, and the right disks have returned.
+  const bool is_later_timeline = !has_id(timeline.ended_ids()) && receipt.has_inherited_counter() &&
+                                 receipt.origin_id() == timeline.origin_id() &&
+                                 receipt.inherited_counter() >= get_inherited_counter(timeline);
+  return is_later_timeline ? &*timeline.cold_starts().rbegin() : nullptr;
 }
 
 bool is_commit_lost(Shard& shard, const std::string& call_name, const CommitReceipt& receipt) {
-  const proto::ColdStart& cold_start = shard.timeline.cold_start();
-  if (std::ranges::count(cold_start.previous_ids(), receipt.timeline_id()) == 0) return false;
+  const proto::ColdStart* cold_start = find_cold_start(shard.timeline, receipt);
+  if (cold_start == nullptr) return false;
   const Register* entry = shard.find_register(call_name);
   const uint64_t version =
       entry != nullptr && entry->value ? entry->value->version() : shard.purge_floor;
   // A change since the cold start can have a higher version than the lost one.
-  return receipt.version() > std::min(version, cold_start.max_counter());
+  return receipt.version() > std::min(version, cold_start->max_counter());
 }
 
 }  // namespace
@@ -42,6 +68,8 @@ void CommitReceipts::add_receipt(ClientSession& client, membership::proto::Respo
   CommitReceipt& receipt = *response.mutable_receipt();
   receipt.set_timeline_id(shard.timeline.ids(0));
   receipt.set_version(entry->get_committed_version());
+  receipt.set_origin_id(shard.timeline.origin_id());
+  receipt.set_inherited_counter(get_inherited_counter(shard.timeline));
   receipt.set_tag(compute_tag(context_.options.keys.ticket.front(), client.call_name, receipt));
   // A push that is lost is repeated, and needs the receipt again.
   if (client.roster_version >= receipt.version()) client.receipt_version = receipt.version();
@@ -57,6 +85,11 @@ void CommitReceipts::check_receipt(ClientSession& client) {
       std::ranges::any_of(context_.options.keys.ticket, has_made_tag)) {
     stop_shard_(*client.shard);
   }
+}
+
+bool must_await_witnesses(const Shard& shard, const proto::TokenTimes& token) {
+  return shard.is_recovered && shard.timeline.awaits_witnesses() &&
+         token.issue_ms() < shard.timeline.start_time_ms();
 }
 
 }  // namespace listcast::directory

@@ -8,8 +8,8 @@
 namespace listcast::directory {
 
 // Makes members witnesses of a shard's history. A member keeps the receipt of the latest commit
-// that it has heard of, and presents it in each new session. If the cold start that continued the
-// receipt's timeline has found no such commit, most disks were old copies.
+// that it has heard of, and presents it in each new session. If a later cold start has found no
+// such commit, most disks were old copies.
 class CommitReceipts {
  public:
   // `stop_shard` is called for such a shard.
@@ -25,5 +25,9 @@ class CommitReceipts {
   NodeContext& context_;
   const std::function<void(Shard&)> stop_shard_;
 };
+
+// Whether a use of `token` has to wait: a kick that the latest cold start has not found may have
+// revoked it, and a running witness may yet show that.
+bool must_await_witnesses(const Shard& shard, const proto::TokenTimes& token);
 
 }  // namespace listcast::directory

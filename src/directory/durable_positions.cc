@@ -7,12 +7,29 @@ namespace listcast::directory {
 namespace {
 
 constexpr int kMaxEndedLineageCount = 4;
+constexpr int kMaxLoadedDiskCount = 4;
+
+// Whether the lineage of `seen` began at a reboot that `disk` has not had.
+bool descends_from_copy(const proto::SeenPosition& seen, const proto::LoadedDisk& disk) {
+  return std::ranges::any_of(seen.loaded_disks(), [&](const proto::LoadedDisk& ancestor) {
+    // A lower position shows that the ancestor was the old copy.
+    return ancestor.lineage_id() == disk.lineage_id() && ancestor.position() >= disk.position() &&
+           ancestor.next_lineage_id() != disk.next_lineage_id();
+  });
+}
 
 }  // namespace
+
+void add_lineage_id(std::vector<uint64_t>& ids, uint64_t id) {
+  if (std::ranges::count(ids, id) > 0) return;
+  if (ids.size() == kMaxLoadedDiskCount) ids.erase(ids.begin());
+  ids.push_back(id);
+}
 
 void DurablePositions::load_positions(const proto::StoredNode& node) {
   lineage_id_ = node.lineage_id();
   epoch_ = node.lineage_epoch();
+  loaded_disks_ = node.loaded_disks();
   position_ = started_position_ = durable_position_ = inherited_position_ = node.position();
   for (const proto::StoredNode::Peer& peer : node.peers()) {
     if (const std::optional<NodeIndex> index = context_.placement.find_node_index(peer.name()))
@@ -25,6 +42,7 @@ void DurablePositions::start_batch(bool changes_register, proto::StoredNode& nod
   node.set_position(position_);
   node.set_lineage_id(lineage_id_);
   node.set_lineage_epoch(epoch_);
+  *node.mutable_loaded_disks() = loaded_disks_;
   for (NodeIndex index = 0; index < seen_positions_.size(); ++index) {
     if (seen_positions_[index].ByteSizeLong() == 0) continue;
     proto::StoredNode::Peer& peer = *node.add_peers();
@@ -34,9 +52,14 @@ void DurablePositions::start_batch(bool changes_register, proto::StoredNode& nod
 }
 
 void DurablePositions::start_lineage_after_reboot() {
-  loaded_lineage_id_ = lineage_id_;
-  loaded_position_ = position_;
+  const uint64_t loaded_lineage_id = lineage_id_;
   start_lineage();
+  if (loaded_lineage_id == 0) return;
+  if (loaded_disks_.size() == kMaxLoadedDiskCount) loaded_disks_.DeleteSubrange(0, 1);
+  proto::LoadedDisk& disk = *loaded_disks_.Add();
+  disk.set_lineage_id(loaded_lineage_id);
+  disk.set_position(position_);
+  disk.set_next_lineage_id(lineage_id_);
 }
 
 void DurablePositions::start_lineage() {
@@ -48,8 +71,10 @@ void DurablePositions::assign_epoch(uint64_t min_epoch) {
   if (epoch_ == 0) epoch_ = std::max(min_epoch, max_own_epoch_ + 1);
 }
 
-void DurablePositions::observe_lineage(NodeIndex node, uint64_t lineage_id) {
+void DurablePositions::observe_lineage(NodeIndex node, uint64_t lineage_id,
+                                       const LoadedDisks& loaded_disks) {
   proto::SeenPosition& seen = seen_positions_[node];
+  *seen.mutable_loaded_disks() = loaded_disks;
   if (lineage_id == seen.lineage_id()) return;
   auto& ended_ids = *seen.mutable_ended_lineage_ids();
   if (ended_ids.size() == kMaxEndedLineageCount) ended_ids.erase(ended_ids.begin());
@@ -85,13 +110,16 @@ bool DurablePositions::has_later_lineage(const proto::SeenPosition& seen) const 
   return epoch_ != 0 && seen.latest_epoch() >= epoch_ && seen.latest_lineage_id() != lineage_id_;
 }
 
-bool DurablePositions::detect_old_copy(const proto::SeenPosition& seen) {
-  if (loaded_lineage_id_ == 0 || seen.lineage_id() != loaded_lineage_id_ ||
-      seen.position() <= loaded_position_) {
-    return false;
+std::optional<DurablePositions::OldCopy> DurablePositions::detect_old_copy(
+    const proto::SeenPosition& seen) const {
+  for (const proto::LoadedDisk& disk : loaded_disks_) {
+    if (seen.position() <= disk.position()) continue;
+    if (seen.lineage_id() == disk.lineage_id()) return OldCopy{disk.lineage_id()};
+    // After a later reboot, this node may be on the right one of two branches.
+    if (&disk == &*loaded_disks_.rbegin() && descends_from_copy(seen, disk))
+      return OldCopy{disk.lineage_id(), true};
   }
-  loaded_lineage_id_ = 0;
-  return true;
+  return std::nullopt;
 }
 
 bool DurablePositions::has_lost_writes(const proto::SeenPosition& seen) const {

@@ -7,6 +7,9 @@
 
 namespace listcast::directory {
 
+// Adds `id` to a list of Shard, which keeps as many as a node keeps of its loaded disks.
+void add_lineage_id(std::vector<uint64_t>& ids, uint64_t id);
+
 // A node's durable position counts its synced batches that changed a register. Peers remember the
 // highest that they have seen, which reveals a rollback that also restored the restart marker.
 //
@@ -15,6 +18,14 @@ namespace listcast::directory {
 // epoch exceeds those that its donors have seen, so it orders the lineages that have voted.
 class DurablePositions {
  public:
+  using LoadedDisks = google::protobuf::RepeatedPtrField<proto::LoadedDisk>;
+
+  struct OldCopy {
+    uint64_t lineage_id = 0;
+    // The later state followed a reboot, and so may be of an abandoned timeline.
+    bool is_seen_after_reboot = false;
+  };
+
   explicit DurablePositions(const NodeContext& context)
       : context_(context), seen_positions_(context.placement.node_names.size()) {}
 
@@ -27,6 +38,7 @@ class DurablePositions {
   void start_lineage();
   // The same for a disk that was just loaded and does not match the restart marker.
   void start_lineage_after_reboot();
+  const LoadedDisks& get_loaded_disks() const { return loaded_disks_; }
   // The node has drawn a new boot id, and has lost nothing.
   void start_boot() { inherited_position_ = position_; }
   uint64_t get_lineage_id() const { return lineage_id_; }
@@ -37,7 +49,7 @@ class DurablePositions {
   uint64_t get_epoch() const { return epoch_; }
 
   // The peer has a new known boot, which belongs to `lineage_id`.
-  void observe_lineage(NodeIndex node, uint64_t lineage_id);
+  void observe_lineage(NodeIndex node, uint64_t lineage_id, const LoadedDisks& loaded_disks);
   // Returns whether `epoch` is the highest one seen of `node`.
   bool observe_epoch(NodeIndex node, uint64_t lineage_id, uint64_t epoch);
   // Merges what a third node has seen of `node`.
@@ -49,9 +61,9 @@ class DurablePositions {
   }
   // Whether a peer has seen this disk's lineage at a later position, or has seen it end.
   bool has_lost_writes(const proto::SeenPosition& seen) const;
-  // Whether a peer has seen the lineage that the disk had at a reboot at a later position. A peer
-  // says so in its first challenge. It is true only once.
-  bool detect_old_copy(const proto::SeenPosition& seen);
+  // Returns a loaded disk of which a peer has seen a later state. It says so in its first
+  // challenge.
+  std::optional<OldCopy> detect_old_copy(const proto::SeenPosition& seen) const;
   // Whether a peer has seen a lineage with a later epoch. That may have been on another timeline.
   bool has_later_lineage(const proto::SeenPosition& seen) const;
 
@@ -66,9 +78,7 @@ class DurablePositions {
   uint64_t durable_position_ = 0;
   // The part of `position_` that earlier boots account for.
   uint64_t inherited_position_ = 0;
-  // Of the disk at a reboot, or 0.
-  uint64_t loaded_lineage_id_ = 0;
-  uint64_t loaded_position_ = 0;
+  LoadedDisks loaded_disks_;
   // Indexed by NodeIndex.
   std::vector<proto::SeenPosition> seen_positions_;
 };

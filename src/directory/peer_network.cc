@@ -430,6 +430,7 @@ void PeerNetwork::complete_challenge(NodeIndex destination, proto::Challenge& ch
     proto::StoredNode::Peer& relayed = *challenge.add_relayed_positions();
     relayed.set_name(context_.placement.node_names[node]);
     *relayed.mutable_seen_position() = positions.get_seen_position(node);
+    relayed.mutable_seen_position()->clear_loaded_disks();
   }
 }
 
@@ -491,7 +492,7 @@ void PeerNetwork::handle_challenge(NodeIndex sender, BootId boot_id,
   Peer& peer = peers_[sender];
   if (!check_membership(sender, challenge)) return;
   // This precedes learning the peer's boot id, without which their votes form no quorum.
-  if (store_.detect_rollback(challenge.seen_position())) listener_.handle_rollback();
+  if (store_.detect_rollback(sender, challenge.seen_position())) listener_.handle_rollback();
   if (challenge.is_answer() && challenge.nonce() == peer.nonce) {
     peer.nonce = context_.random();
     if (peer.boot_id != boot_id || context_.now > peer.reachable_until + kPauseThreshold)
@@ -514,7 +515,8 @@ void PeerNetwork::handle_challenge(NodeIndex sender, BootId boot_id,
     }
     peer.min_rtts[0] = std::min(peer.min_rtts[0], rtt);
     if (std::exchange(peer.boot_id, boot_id) != boot_id) {
-      store_.get_positions().observe_lineage(sender, challenge.lineage_id());
+      store_.get_positions().observe_lineage(sender, challenge.lineage_id(),
+                                             challenge.loaded_disks());
       store_.mark_node_dirty();
       listener_.handle_boot_change(sender);
     }
@@ -528,6 +530,7 @@ void PeerNetwork::handle_challenge(NodeIndex sender, BootId boot_id,
   if (context_.clock.has_majority_time())
     answer.set_majority_time_ms(context_.get_wall_time().time_since_epoch() / 1ms);
   answer.set_send_time_ns(challenge.send_time_ns());
+  *answer.mutable_loaded_disks() = store_.get_positions().get_loaded_disks();
   complete_challenge(sender, answer);
   send_message(sender, MessageType::kChallenge, answer);
 }

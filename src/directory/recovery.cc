@@ -296,7 +296,7 @@ bool Recovery::try_finish_copy(ShardCopy& copy) {
              transfer.donor_timeline->is_intact();
     });
     // Without a witness, copies of most disks' files from this timeline look like a power loss.
-    record_cold_start(copy);
+    record_cold_start(shard);
     if (!shard.registers.empty()) store_.raise_restore_counter(shard, store_.get_counter());
   } else {
     return false;
@@ -307,20 +307,14 @@ bool Recovery::try_finish_copy(ShardCopy& copy) {
   return true;
 }
 
-// A running replica or a handover could have saved a change of those timelines after it was read.
-void Recovery::record_cold_start(const ShardCopy& copy) {
-  Shard& shard = *copy.shard;
-  if (shard.erased_timeline_ids.empty() || !shard.recovering_names.empty() ||
-      std::ranges::any_of(copy.transfers, &Transfer::is_donor_recovered)) {
-    return;
-  }
-  proto::ColdStart& cold_start = *shard.timeline.mutable_cold_start();
-  cold_start.mutable_previous_ids()->Assign(shard.erased_timeline_ids.begin(),
-                                            shard.erased_timeline_ids.end());
+// Every commit of the ended timelines has a voter that was read after its restart. A handover could
+// have saved one after that.
+void Recovery::record_cold_start(Shard& shard) {
+  if (!shard.recovering_names.empty()) return;
   uint64_t max_counter = shard.purge_floor;
   for (const auto& [call_name, entry] : shard.registers)
     max_counter = std::max(max_counter, entry.accepted.counter);
-  cold_start.set_max_counter(max_counter);
+  add_cold_start(shard.timeline, max_counter);
 }
 
 bool Recovery::has_recovered_majority(const ShardCopy& copy) {
@@ -401,18 +395,17 @@ void Recovery::apply_copies(const ShardCopy& copy, bool keeps_own_content,
   ShardContent content = keeps_own_content ? take_snapshot(shard).content : ShardContent{};
   proto::Timeline timeline;
   if (keeps_own_content || shard.rotation_phase != RotationPhase::kNone) timeline = shard.timeline;
-  if (!keeps_own_content) timeline.clear_cold_start();
+  if (!keeps_own_content) clear_history(timeline);
   for (const Transfer& transfer : copy.transfers) {
     if (!transfer.is_complete || !is_used(transfer)) continue;
     merge_content(content, transfer.content);
-    if (transfer.donor_timeline && transfer.donor_timeline->has_cold_start() &&
-        transfer.donor_timeline->cold_start().max_counter() >=
-            timeline.cold_start().max_counter()) {
-      *timeline.mutable_cold_start() = transfer.donor_timeline->cold_start();
-    }
+    if (!transfer.donor_timeline) continue;
     // The donor may have been read before the rotation.
-    if (shard.rotation_phase != RotationPhase::kIdsErased && transfer.donor_timeline)
+    if (shard.rotation_phase == RotationPhase::kIdsErased) {
+      merge_ended_timeline(timeline, *transfer.donor_timeline);
+    } else {
       merge_timeline(timeline, *transfer.donor_timeline);
+    }
   }
   store_.replace_content(shard, content, std::move(timeline));
 }

@@ -92,9 +92,9 @@ class Recovery {
   static ValuePointer find_value(const ShardCopy& copy, const std::string& call_name,
                                  Ballot ballot);
   proto::Timeline read_timeline(NodeIndex donor, const proto::CopyChunk& chunk) const;
-  // Returns whether the shard has been recovered.
   void observe_old_disks(Shard& shard, const proto::Timeline& timeline);
-  void record_cold_start(const ShardCopy& copy);
+  static void record_cold_start(Shard& shard);
+  // Returns whether the shard has been recovered.
   bool try_finish_copy(ShardCopy& copy);
   static bool has_recovered_majority(const ShardCopy& copy);
   // Whether the complete copies of donors that have lost nothing hold every saved change.

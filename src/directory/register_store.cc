@@ -95,7 +95,8 @@ void RegisterStore::load_state(const StoredState& state) {
   for (Shard* shard : context_.shard_table) {
     shard->is_recovered &= is_current;
     if (!is_current) revoke_sources(shard->handover);
-    if (!is_current) shard->loaded_copy = LoadedCopy::kUnproven;
+    if (!is_current) add_lineage_id(shard->unproven_lineage_ids, node.lineage_id());
+    shard->witness_deadline = context_.now + kWitnessPeriod;
     if (!is_intact) mark_damaged(*shard);
     const std::vector<std::string>& names = placement.shard_names[shard->index];
     if (names != previous_names[shard->index])
@@ -147,6 +148,10 @@ bool RegisterStore::load_shards(const StoredState& state, const proto::StoredNod
     shard->min_issue_time_ms = stored.min_issue_time_ms();
     shard->is_recovered = stored.is_recovered();
     shard->recovering_names = {stored.recovering_names().begin(), stored.recovering_names().end()};
+    shard->unproven_lineage_ids = {stored.unproven_lineage_ids().begin(),
+                                   stored.unproven_lineage_ids().end()};
+    shard->merged_lineage_ids = {stored.merged_lineage_ids().begin(),
+                                 stored.merged_lineage_ids().end()};
     shard->handover = stored.handover();
     if (!stored.has_handover()) shard->handover.set_is_settled(shard->is_recovered);
     counter_ = std::max(counter_, shard->purge_floor);
@@ -190,6 +195,7 @@ void RegisterStore::erase_registers(Shard& shard) {
   shard.register_index.clear();
   shard.registers.clear();
   shard.timeline.Clear();
+  shard.merged_lineage_ids.clear();
 }
 
 DiskStatus RegisterStore::get_disk_status() const {
@@ -246,8 +252,18 @@ uint64_t RegisterStore::get_past_counter(Duration age) const {
   return later == counter_samples_.begin() ? 0 : std::prev(later)->second;
 }
 
+void RegisterStore::end_witness_periods() {
+  for (Shard& shard : context_.shards) {
+    if (!shard.is_recovered || !shard.timeline.awaits_witnesses() ||
+        context_.now < shard.witness_deadline) {
+      continue;
+    }
+    shard.timeline.clear_awaits_witnesses();
+    mark_shard_dirty(shard);
+  }
+}
+
 void RegisterStore::sample_counter() {
-  if (!counter_samples_.empty() && context_.now < counter_samples_.back().first + 1s) return;
   counter_samples_.emplace_back(context_.now, counter_);
   const TimePoint oldest_time = context_.now - kMaxPurgeAgeFactor * context_.options.purge_interval;
   while (counter_samples_.size() > 1 && counter_samples_[1].first <= oldest_time)
@@ -346,9 +362,7 @@ void RegisterStore::replace_content(Shard& shard, const ShardContent& content,
   raise_purge_floor(shard, content.purge_floor);
   shard.min_issue_time_ms = content.min_issue_time_ms;
   shard.restore_counter = content.restore_counter;
-  const bool is_merged =
-      shard.loaded_copy == LoadedCopy::kUnproven && !shard.erased_timeline_ids.empty();
-  shard.loaded_copy = is_merged ? LoadedCopy::kMerged : LoadedCopy::kUnused;
+  shard.unproven_lineage_ids.clear();
   shard.timeline = std::move(timeline);
   shard.timeline.set_is_intact(true);
   shard.handover.set_is_settled(true);
@@ -370,6 +384,7 @@ void RegisterStore::install_shard(Shard& shard, const ShardInstallation& install
   positions_.start_boot();
   revoke_recovery(shard);
   replace_content(shard, installation.content, make_timeline(installation.timeline_id));
+  shard.merged_lineage_ids.clear();
   shard.timeline.set_is_installed(true);
   shard.timeline.set_start_time_ms(context_.get_wall_time().time_since_epoch() / 1ms);
 }
@@ -377,7 +392,6 @@ void RegisterStore::install_shard(Shard& shard, const ShardInstallation& install
 void RegisterStore::revoke_recovery(Shard& shard) {
   is_stored_as_recovered_[shard.index] = shard.is_recovered = false;
   shard.rotation_phase = RotationPhase::kNone;
-  shard.erased_timeline_ids.clear();
   revoke_sources(shard.handover);
   mark_shard_dirty(shard);
 }
@@ -393,6 +407,7 @@ void RegisterStore::mark_recovered(Shard& shard, std::function<void()> handle_re
       [this, &shard, boot_id = context_.boot_id, callback = std::move(handle_recovered)] {
         if (boot_id != context_.boot_id) return;
         shard.is_recovered = true;
+        shard.witness_deadline = context_.now + kWitnessPeriod;
         observe_recovery(shard, context_.options.node_name);
         callback();
       });
@@ -410,9 +425,10 @@ void RegisterStore::observe_removal() {
   run_when_durable([this] { is_removal_durable_ = true; });
 }
 
-bool RegisterStore::detect_rollback(const proto::SeenPosition& seen) {
+bool RegisterStore::detect_rollback(NodeIndex witness, const proto::SeenPosition& seen) {
   positions_.observe_own_epoch(seen.latest_epoch());
-  const bool has_stopped_shard = positions_.detect_old_copy(seen) && distrust_loaded_copies();
+  const auto old_copy = positions_.detect_old_copy(seen);
+  const bool has_stopped_shard = old_copy && distrust_loaded_copies(witness, *old_copy);
   const bool has_lost_writes = positions_.has_lost_writes(seen);
   if (!has_lost_writes && !positions_.has_later_lineage(seen)) return has_stopped_shard;
   positions_.start_lineage();
@@ -428,13 +444,17 @@ bool RegisterStore::detect_rollback(const proto::SeenPosition& seen) {
   return true;
 }
 
-bool RegisterStore::distrust_loaded_copies() {
+bool RegisterStore::distrust_loaded_copies(NodeIndex witness,
+                                           const DurablePositions::OldCopy& copy) {
+  const uint64_t lineage_id = copy.lineage_id;
   bool has_stopped_shard = false;
   for (Shard* shard : context_.shard_table) {
-    const LoadedCopy copy = std::exchange(shard->loaded_copy, LoadedCopy::kUnused);
-    if (copy != LoadedCopy::kUnused && !shard->erased_timeline_ids.empty() && shard->is_local())
+    // A replica's own timeline stops the cold start, and leaves the choice to the operator.
+    if (copy.is_seen_after_reboot && std::ranges::count(shard->nodes, witness) > 0) continue;
+    if (std::erase(shard->merged_lineage_ids, lineage_id) > 0 && shard->is_local())
       has_stopped_shard |= add_old_disks(*shard, {context_.options.node_name});
-    if (copy != LoadedCopy::kUnproven || !shard->timeline.is_intact()) continue;
+    if (std::erase(shard->unproven_lineage_ids, lineage_id) == 0 || !shard->timeline.is_intact())
+      continue;
     has_stopped_shard = true;
     disk_id_ = context_.random() | 1;
     discard_copy(*shard);
@@ -483,7 +503,10 @@ bool RegisterStore::is_disk_stalled() const {
 }
 
 void RegisterStore::handle_timeout() {
-  sample_counter();
+  if (counter_samples_.empty() || context_.now >= counter_samples_.back().first + 1s) {
+    sample_counter();
+    end_witness_periods();
+  }
   is_node_dirty_ |= started_sequence_ == completed_sequence_ &&
                     context_.now >= batch_start_time_ + kIdleWriteInterval;
 }
@@ -520,6 +543,8 @@ void RegisterStore::start_batch() {
     *stored.mutable_timeline() = shard.timeline;
     stored.set_is_recovered(is_stored_as_recovered_[index]);
     for (const std::string& name : shard.recovering_names) stored.add_recovering_names(name);
+    for (const uint64_t id : shard.unproven_lineage_ids) stored.add_unproven_lineage_ids(id);
+    for (const uint64_t id : shard.merged_lineage_ids) stored.add_merged_lineage_ids(id);
     *stored.mutable_handover() = shard.handover;
     writes.push_back({make_shard_key(index), stored.SerializeAsString()});
   }

@@ -84,7 +84,7 @@ class RegisterStore {
   DurablePositions& get_positions() { return positions_; }
   // Handles what a peer has seen of this node. Returns true if the node was rolled back: it then
   // has a new boot id, and shards to recover.
-  bool detect_rollback(const proto::SeenPosition& seen);
+  bool detect_rollback(NodeIndex witness, const proto::SeenPosition& seen);
   // Adds to the Timeline.old_disk_names of `shard`. Returns true if they have become most of its
   // replicas: the node then has a new boot id, and the shard is neither recovered nor intact.
   bool add_old_disks(Shard& shard, const std::vector<std::string>& names);
@@ -113,10 +113,11 @@ class RegisterStore {
   bool load_registers(const StoredState& state);
   void erase_registers(Shard& shard);
   bool update_directory_id();
-  // The disk was an old copy at the reboot. Returns whether a shard has to recover again.
-  bool distrust_loaded_copies();
+  // Returns whether a shard has to recover again.
+  bool distrust_loaded_copies(NodeIndex witness, const DurablePositions::OldCopy& copy);
   void discard_copy(Shard& shard);
   void revoke_recovery(Shard& shard);
+  void end_witness_periods();
   void sample_counter();
   void mark_dirty(const Shard& shard, const std::string& call_name);
   bool has_changes() const;

@@ -1,6 +1,7 @@
 #include "directory/revocation_archive.h"
 
 #include "directory/call_events.h"
+#include "directory/commit_receipts.h"
 #include "directory/revocation.h"
 
 namespace listcast::directory {
@@ -43,6 +44,8 @@ void RevocationArchive::submit_operation(Shard& shard, const std::string& call_n
 void RevocationArchive::check_token(Shard& shard, const std::string& call_name,
                                     const std::string& identity, const proto::TokenTimes& token,
                                     ResultCallback handle_result) {
+  if (must_await_witnesses(shard, token))
+    return handle_result({Status::kRefused, membership::RefusalReason::kNoMajority});
   const auto report = [=, this, &shard, callback = std::move(handle_result)](
                           OperationResult call, const std::vector<proto::Revocation>& archived) {
     if (call.commit && is_token_revoked(*call.commit->value, archived, identity, token,

@@ -101,10 +101,6 @@ struct ShardContent {
 // See TimelineRotation.
 enum class RotationPhase : uint8_t { kNone, kIdAdded, kIdsErased };
 
-// What depends on the copy of a shard that a node has loaded after a reboot. kMerged: the cold
-// start that began the current timeline has counted it as intact.
-enum class LoadedCopy : uint8_t { kUnused, kUnproven, kMerged };
-
 struct Shard {
   uint32_t index = 0;
   // The shard's replicas, in the same order on every node. An index into it is a slot.
@@ -121,9 +117,12 @@ struct Shard {
   proto::Timeline timeline;
   // The furthest phase that this process has applied to `timeline`.
   RotationPhase rotation_phase = RotationPhase::kNone;
-  // The ids that this rotation has erased from an intact disk.
-  std::vector<uint64_t> erased_timeline_ids;
-  LoadedCopy loaded_copy = LoadedCopy::kUnused;
+  // When Timeline.awaits_witnesses ends, if the shard stays recovered.
+  TimePoint witness_deadline;
+  // Durable, by LoadedDisk.lineage_id: the copies from which the shard has yet to recover, and
+  // those that a cold start has counted as intact.
+  std::vector<uint64_t> unproven_lineage_ids;
+  std::vector<uint64_t> merged_lineage_ids;
   // Every register has promised every ballot up to this counter.
   uint64_t promised_counter = 0;
   // Values accepted at this counter or below are void.

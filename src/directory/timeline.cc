@@ -3,6 +3,45 @@
 namespace listcast::directory {
 namespace {
 
+constexpr int kMaxColdStartCount = 8;
+// Restarts can repeat one cold start's rotation many times, and only its first id has commits.
+constexpr int kMaxEndedIdCount = 32;
+
+using IdList = google::protobuf::RepeatedField<uint64_t>;
+
+void add_ended_id(IdList& ids, uint64_t id) {
+  if (std::ranges::count(ids, id) > 0) return;
+  if (ids.size() == kMaxEndedIdCount) ids.erase(ids.begin() + kMaxEndedIdCount / 2);
+  ids.Add(id);
+}
+
+void merge_cold_start(proto::Timeline& timeline, const proto::ColdStart& other) {
+  auto& cold_starts = *timeline.mutable_cold_starts();
+  const auto index = std::ranges::count_if(cold_starts, [&](const proto::ColdStart& cold_start) {
+    return cold_start.max_counter() < other.max_counter();
+  });
+  if (index == cold_starts.size() || cold_starts[index].max_counter() != other.max_counter()) {
+    cold_starts.Add()->set_max_counter(other.max_counter());
+    std::rotate(cold_starts.begin() + index, cold_starts.end() - 1, cold_starts.end());
+  }
+  for (const uint64_t id : other.previous_ids())
+    add_ended_id(*cold_starts[index].mutable_previous_ids(), id);
+  if (cold_starts.size() > kMaxColdStartCount) cold_starts.DeleteSubrange(0, 1);
+}
+
+void merge_history(proto::Timeline& timeline, const proto::Timeline& other) {
+  for (const proto::ColdStart& cold_start : other.cold_starts())
+    merge_cold_start(timeline, cold_start);
+  for (const uint64_t id : other.ended_ids()) add_ended_id(*timeline.mutable_ended_ids(), id);
+  timeline.set_origin_id(std::max(timeline.origin_id(), other.origin_id()));
+  timeline.set_awaits_witnesses(timeline.awaits_witnesses() || other.awaits_witnesses());
+}
+
+// Whether members may hold receipts of `timeline`. A new or restored one has not served yet.
+bool may_have_witnesses(const proto::Timeline& timeline) {
+  return !timeline.is_derived() && (timeline.origin_id() == 0 || !timeline.cold_starts().empty());
+}
+
 bool is_intact(const proto::StoredNode& node, const proto::StoredShard& shard, bool is_replica) {
   if (node.is_blank()) return false;
   // Releases before 0.5.0 did not record whether the disk had ever recovered the shard.
@@ -40,11 +79,49 @@ void merge_timeline(proto::Timeline& timeline, const proto::Timeline& other) {
   for (const std::string& name : other.old_disk_names()) add_old_disk(timeline, name);
   timeline.set_is_derived(timeline.is_derived() || other.is_derived());
   timeline.set_start_time_ms(std::max(timeline.start_time_ms(), other.start_time_ms()));
+  merge_history(timeline, other);
+}
+
+void merge_ended_timeline(proto::Timeline& timeline, const proto::Timeline& other) {
+  merge_history(timeline, other);
+  for (const uint64_t id : other.ids()) {
+    if (std::ranges::count(timeline.ids(), id) > 0) continue;
+    add_ended_id(*timeline.mutable_ended_ids(), id);
+    if (may_have_witnesses(other)) timeline.set_awaits_witnesses(true);
+  }
+}
+
+void clear_history(proto::Timeline& timeline) {
+  timeline.clear_cold_starts();
+  timeline.clear_ended_ids();
+  timeline.clear_origin_id();
+}
+
+void erase_other_ids(proto::Timeline& timeline, uint64_t id) {
+  const proto::Timeline previous = timeline;
+  timeline.Clear();
+  timeline.add_ids(id);
+  timeline.set_is_intact(previous.is_intact());
+  *timeline.mutable_old_disk_names() = previous.old_disk_names();
+  if (previous.is_intact()) merge_ended_timeline(timeline, previous);
+}
+
+void add_cold_start(proto::Timeline& timeline, uint64_t max_counter) {
+  if (timeline.ended_ids().empty()) return;
+  proto::ColdStart cold_start;
+  cold_start.mutable_previous_ids()->Swap(timeline.mutable_ended_ids());
+  cold_start.set_max_counter(max_counter);
+  merge_cold_start(timeline, cold_start);
+}
+
+uint64_t get_inherited_counter(const proto::Timeline& timeline) {
+  return timeline.cold_starts().empty() ? 0 : timeline.cold_starts().rbegin()->max_counter();
 }
 
 proto::Timeline make_timeline(uint64_t id) {
   proto::Timeline timeline;
   timeline.add_ids(id);
+  timeline.set_origin_id(id);
   timeline.set_is_intact(true);
   return timeline;
 }
@@ -56,6 +133,7 @@ proto::Timeline derive_timeline(const proto::StoredNode& node, const proto::Stor
   proto::Timeline timeline =
       node.directory_id() != 0 ? make_timeline(node.directory_id()) : list_lineages(node);
   timeline.set_is_derived(true);
+  timeline.clear_origin_id();
   return timeline;
 }
 

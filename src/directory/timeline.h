@@ -6,8 +6,13 @@
 #include <algorithm>
 
 #include "directory/shard.h"
+#include "membership/protocol.h"
 
 namespace listcast::directory {
+
+// After a cold start, a running member presents its receipt within this time: its longest poll
+// interval, a reset and a handshake.
+inline constexpr Duration kWitnessPeriod = membership::kPollInterval * 5 / 4 + 2s;
 
 // A disk without ids has never held the shard, and differs from none.
 bool are_timelines_different(const auto& left_ids, const auto& right_ids) {
@@ -18,9 +23,18 @@ bool are_timelines_different(const auto& left_ids, const auto& right_ids) {
 void add_timeline_id(proto::Timeline& timeline, uint64_t id);
 // Returns whether `name` is new.
 bool add_old_disk(proto::Timeline& timeline, const std::string& name);
-// Adds the ids of `other`.
+// Adds the ids and the history of `other`.
 void merge_timeline(proto::Timeline& timeline, const proto::Timeline& other);
-// Returns the timeline of an intact disk that has only `id`.
+// Adds the history of `other`, whose ids a rotation to `timeline` has erased.
+void merge_ended_timeline(proto::Timeline& timeline, const proto::Timeline& other);
+void clear_history(proto::Timeline& timeline);
+// The second phase of a rotation: erases every id but `id`.
+void erase_other_ids(proto::Timeline& timeline, uint64_t id);
+// A cold start has found the commits of the ended timelines, none of them above `max_counter`.
+void add_cold_start(proto::Timeline& timeline, uint64_t max_counter);
+// Returns the max_counter of the latest cold start, or 0.
+uint64_t get_inherited_counter(const proto::Timeline& timeline);
+// Returns the timeline of an intact disk that has only `id`, and no history.
 proto::Timeline make_timeline(uint64_t id);
 
 // Returns the timeline of a copy that a release up to 0.5.0 wrote, which stored none. `node` and

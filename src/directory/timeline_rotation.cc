@@ -6,7 +6,13 @@
 #include "directory/timeline.h"
 
 namespace listcast::directory {
-namespace {}  // namespace
+namespace {
+
+void merge_unproven_copies(Shard& shard) {
+  for (const uint64_t id : shard.unproven_lineage_ids) add_lineage_id(shard.merged_lineage_ids, id);
+}
+
+}  // namespace
 
 TimelineRotation::TimelineRotation(NodeContext& context, RegisterStore& store, PeerNetwork& network)
     : context_(context), store_(store), network_(network), upgrade_check_time_(context.now) {}
@@ -44,18 +50,13 @@ void TimelineRotation::handle_change(NodeIndex sender, Shard& shard,
   if (change.boot_id() != context_.boot_id || change.timeline_id() != compute_next_id(shard))
     return;
   if (std::ranges::count(shard.timeline.ids(), change.timeline_id()) == 0) {
-    shard.timeline.clear_old_disk_names();
-    shard.erased_timeline_ids.clear();
-    if (shard.loaded_copy == LoadedCopy::kMerged) shard.loaded_copy = LoadedCopy::kUnused;
+    // Otherwise this rotation repeats the cold start at which those disks were old.
+    if (!shard.timeline.awaits_witnesses()) shard.timeline.clear_old_disk_names();
+    shard.witness_deadline = context_.now + kWitnessPeriod;
   }
   if (change.is_exclusive()) {
-    for (const uint64_t id : shard.timeline.ids()) {
-      if (id != change.timeline_id() && shard.timeline.is_intact())
-        shard.erased_timeline_ids.push_back(id);
-    }
-    shard.timeline.clear_ids();
-    shard.timeline.clear_is_derived();
-    shard.timeline.clear_is_installed();
+    if (shard.timeline.is_intact()) merge_unproven_copies(shard);
+    erase_other_ids(shard.timeline, change.timeline_id());
     shard.timeline.set_start_time_ms(context_.get_wall_time().time_since_epoch() / 1ms);
   }
   add_timeline_id(shard.timeline, change.timeline_id());

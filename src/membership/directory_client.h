@@ -70,6 +70,8 @@ struct MemberCredentials {
   uint32_t ticket_key_id = 0;
   // No request's sequence and no locator version has been higher.
   uint32_t highest_sequence = 0;
+  // A serialized proto::CommitReceipt, or empty.
+  std::string commit_receipt;
 };
 
 struct HeardMember {

@@ -118,6 +118,7 @@ bool MembershipSession::resume(TimePoint now, const MemberCredentials& credentia
   // The ticket's age is unknown.
   renewal_time_ = now + random_.draw_duration(kMinLocatorDelay, kMaxLocatorDelay);
   unreachable_report_time_ = now + kUnreachableReportInterval;
+  connections_.import_receipt(credentials.commit_receipt);
   connections_.start_watching(now);
   connections_.open_connections(now, claims_.call, make_reconnect_datagram(secret_id_));
   connections_.set_is_address_saved(now, false);
@@ -132,7 +133,8 @@ MemberCredentials MembershipSession::get_credentials() const {
           signed_roster_,
           ticket_,
           ticket_key_id_,
-          std::max({filter_sequence_, token_sequence_, profile_sequence_, locators_.version})};
+          std::max({filter_sequence_, token_sequence_, profile_sequence_, locators_.version}),
+          connections_.export_receipt()};
 }
 
 RequestId MembershipSession::leave(TimePoint now) {

@@ -155,6 +155,13 @@ void ReplicaConnections::set_has_requests(TimePoint now, bool has_requests) {
   has_requests_ = has_requests;
 }
 
+void ReplicaConnections::import_receipt(const std::string& bytes) {
+  proto::CommitReceipt receipt;
+  if (bytes.empty() || !receipt.ParseFromString(bytes)) return;
+  receipt_ = std::move(receipt);
+  is_receipt_imported_ = true;
+}
+
 void ReplicaConnections::send_request(TimePoint now, size_t rank, proto::Request request) {
   const Connection& connection = connections_[rank];
   if (connection.state == State::kClosed) return;
@@ -163,9 +170,10 @@ void ReplicaConnections::send_request(TimePoint now, size_t rank, proto::Request
   request.set_protocol_version(kProtocolVersion);
   request.set_accepts_chunks(true);
   if (connection.channel && !is_poll) request.set_media_port(shared_access_.media_port);
-  if (receipt_ && !connection.is_authorized) *request.mutable_receipt() = *receipt_;
-  listener_.complete_request(now, request,
-                             !connection.is_authorized && !(is_poll && connection.omits_token));
+  const bool has_credentials = !connection.is_authorized && !(is_poll && connection.omits_token);
+  if (receipt_ && (is_receipt_imported_ ? has_credentials : !connection.is_authorized))
+    *request.mutable_receipt() = *receipt_;
+  listener_.complete_request(now, request, has_credentials);
   const std::string bytes = request.SerializeAsString();
   // A request waits for the answer to such a poll.
   const bool is_awaited = has_requests_ && connection.state != State::kHealthy;
@@ -417,11 +425,19 @@ void ReplicaConnections::handle_response(TimePoint now, size_t rank,
   Connection& connection = connections_[rank];
   const bool is_saved = response.status() == proto::Response::SAVED;
   const bool confirms_watch = is_saved && response.request_id() == 0 && !response.is_unsolicited();
-  if (!is_saved && response.request_id() == 0 && std::exchange(connection.omits_token, false))
+  // A replica on the receipt's own timeline has nothing to learn from it.
+  const bool lacks_receipt = receipt_ && is_receipt_imported_ && !connection.is_authorized &&
+                             response.receipt().timeline_id() != receipt_->timeline_id();
+  if ((lacks_receipt || (!is_saved && response.request_id() == 0)) &&
+      std::exchange(connection.omits_token, false)) {
     return send_poll(now, rank);
+  }
   if (is_saved) connection.is_authorized = true;
-  if (response.has_receipt() && (!receipt_ || response.receipt().version() >= receipt_->version()))
+  if (response.has_receipt() &&
+      (!receipt_ || response.receipt().version() >= receipt_->version())) {
     receipt_ = response.receipt();
+    is_receipt_imported_ = false;
+  }
   if (response.is_unsolicited() && connection.state != State::kHealthy) {
     handle_notification(now, rank);
   } else if (response.is_unsolicited() && connection.has_watch && is_watching_ &&

@@ -65,6 +65,9 @@ class ReplicaConnections final : private link::EndpointHandler {
   // Returns the likely reason why no replica has answered a request.
   std::string describe_silence() const;
   uint64_t get_sent_request_count() const { return sent_request_count_; }
+  // See MemberCredentials::commit_receipt.
+  std::string export_receipt() const { return receipt_ ? receipt_->SerializeAsString() : ""; }
+  void import_receipt(const std::string& bytes);
 
   // Gives the handshakes in progress more time.
   void extend_timeouts(Duration duration);
@@ -169,6 +172,8 @@ class ReplicaConnections final : private link::EndpointHandler {
   std::string call_name_;
   Bytes reconnect_datagram_;
   std::optional<proto::CommitReceipt> receipt_;
+  // Resumptions come in bursts, so such a receipt is omitted with the token.
+  bool is_receipt_imported_ = false;
   std::vector<Connection> connections_;
   bool is_watching_ = false;
   bool has_requests_ = false;

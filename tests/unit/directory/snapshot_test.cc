@@ -1,4 +1,6 @@
 // Most replicas get old files back and reboot. Whoever has seen a later change stops the shard.
+#include "directory/timeline.h"
+#include "tests/support/known_issue.h"
 #include "tests/unit/directory/recovery_fixture.h"
 
 namespace listcast::directory {
@@ -18,6 +20,20 @@ class SnapshotTest : public RecoveryFixture {
       ASSERT_THAT(get_status(node).stopped_shards, ::testing::SizeIs(1));
       EXPECT_EQ(get_status(node).stopped_shards[0].reason, StopReason::kTooFewIntactDisks);
     }
+  }
+
+  void reboot_replicas() {
+    roll_back(list_replicas(), copy_disks());
+    for (const size_t node : list_replicas())
+      ASSERT_TRUE(wait_until([&] { return is_available(node); }, 5s));
+  }
+
+  // Returns the token that the kick has revoked.
+  std::string kick_identity(const std::string& identity, const std::string& call_name = "call") {
+    const std::string token = make_token(identity, call_name);
+    run_admin_request(get_node(0, call_name), {AdminRequest::Action::kKick, call_name, identity});
+    run_for(1s);
+    return token;
   }
 
   std::vector<size_t> list_other_nodes() const {
@@ -113,6 +129,152 @@ TEST_F(SnapshotTest, GatewayMemberStopsTheShardAlthoughItsCallHasChangedSince) {
   restore_disks(copies);
   gateway = nullptr;
   save_join("bob");
+  heal_network();
+  run_for(membership::kMaxPollGap / 2);
+  check_replicas_have_stopped();
+}
+
+TEST_F(SnapshotTest, KickedTokenIsNotAdmittedBeforeTheWitnessPolls) {
+  start_cluster(3, 3, 1);
+  join("alice");
+  run_for(1s);
+  const std::vector<StoredState> copies = copy_disks();
+  const std::string token = kick_identity("mallory");
+  for (size_t node = 0; node < nodes.size(); ++node) kill_node(node);
+  run_for(1min);
+  restore_disks(copies);
+  EXPECT_EQ(run_admin_request(0, {AdminRequest::Action::kCheckToken, "call", "mallory"}).status,
+            AdminResult::Status::kUnavailable);
+  TestClient& mallory = start_join(token);
+  EXPECT_EQ(wait_for_result(mallory, mallory.join_id, true).outcome, Outcome::kRefused);
+  check_replicas_have_stopped();
+}
+
+// No lost kick can have revoked it, and a wait would prolong every power loss.
+TEST_F(SnapshotTest, KnownIssueNewTokenJoinsBeforeTheWitnessPolls) {
+  start_cluster(3, 3, 1);
+  join("alice");
+  const std::vector<StoredState> copies = copy_disks();
+  kick_identity("mallory");
+  for (size_t node = 0; node < nodes.size(); ++node) kill_node(node);
+  run_for(1min);
+  restore_disks(copies);
+  TestClient& bob = start_join(make_token("bob"));
+  const Outcome outcome = wait_for_result(bob, bob.join_id, true).outcome;
+  testing::expect_known_issue([&] { EXPECT_EQ(outcome, Outcome::kRefused); });
+}
+
+TEST_F(SnapshotTest, EarlierTokenJoinsAfterTheWitnessPeriodOfAPowerLoss) {
+  start_cluster(3, 3, 1);
+  join("alice");
+  const std::string token = make_token("bob");
+  run_for(1s);
+  reboot_replicas();
+  TestClient& bob = start_join(token);
+  run_for(kWitnessPeriod + 3s);
+  EXPECT_THAT(bob.list_identities(), ElementsAre("alice", "bob"));
+}
+
+TEST_F(SnapshotTest, EarlyWitnessOfOneShardLeavesTheWitnessesOfAllOthers) {
+  start_cluster(3, 3, 16);
+  std::vector<TestClient*> witnesses;
+  witnesses.reserve(100);
+  for (int index = 0; index < 100; ++index)
+    witnesses.push_back(&join("alice", format_call_name(index)));
+  const std::vector<StoredState> copies = copy_disks();
+  for (int index = 0; index < 100; ++index)
+    run_admin_request(0, {AdminRequest::Action::kKick, format_call_name(index), "mallory"});
+  run_for(1s);
+  // The shards' cold starts then end at different times.
+  should_drop = [&](const MemoryNetwork::Datagram&) {
+    return random.draw_duration(0s, 1s) < 200ms;
+  };
+  roll_back({0, 1, 2}, copies);
+  for (TestClient* witness : witnesses) witness->core->read_membership(network.now);
+  run_for(5s);
+  should_drop = nullptr;
+  run_for(membership::kMaxPollGap);
+  for (size_t node = 0; node < nodes.size(); ++node)
+    EXPECT_EQ(get_status(node).recovered_shard_count, 0) << node;
+}
+
+// The parameters are the counts of cold starts between the copies and the change, and between the
+// rollback and the witness's return.
+class ColdStartsSnapshotTest : public SnapshotTest,
+                               public ::testing::WithParamInterface<std::pair<int, int>> {
+ protected:
+  // Returns the disks from before the rollback.
+  std::vector<StoredState> lose_kick(const MemoryNetwork::Port* witness) {
+    const std::vector<StoredState> copies = copy_disks();
+    for (int index = 0; index < GetParam().first; ++index) reboot_replicas();
+    run_for(membership::kMaxPollGap);
+    kick_identity("mallory");
+    std::vector<StoredState> current_disks = copy_disks();
+    isolate_host(witness);
+    roll_back(list_replicas(), copies);
+    run_for(3s);
+    for (int index = 1; index < GetParam().second; ++index) reboot_replicas();
+    for (const size_t node : list_replicas()) {
+      kill_node(node);
+      start_node(node);
+      run_for(2s);
+    }
+    EXPECT_TRUE(is_available(list_replicas()[0]));
+    heal_network();
+    return current_disks;
+  }
+
+  void check_right_disks_serve(const std::vector<StoredState>& disks) {
+    roll_back(list_replicas(), disks);
+    run_for(membership::kMaxPollGap);
+    for (const size_t node : list_replicas()) EXPECT_TRUE(is_available(node));
+  }
+};
+
+TEST_P(ColdStartsSnapshotTest, MemberStopsTheShard) {
+  start_cluster(3, 3, 1);
+  const std::vector<StoredState> disks = lose_kick(join("alice").port);
+  run_for(membership::kMaxPollGap);
+  check_replicas_have_stopped();
+  check_right_disks_serve(disks);
+}
+
+TEST_P(ColdStartsSnapshotTest, NodeOfOtherShardsStopsTheShard) {
+  start_cluster(4, 3, 1);
+  const std::vector<StoredState> disks = lose_kick(nodes[list_other_nodes().at(0)].peer_port);
+  if (GetParam().first > 0 && GetParam().second > 1) {
+    // Nothing tells these disks from the right ones that have returned after a rollback.
+    run_for(3s);
+    return testing::expect_known_issue([&] { EXPECT_FALSE(is_available(list_replicas()[0])); });
+  }
+  check_replicas_have_stopped();
+  check_right_disks_serve(disks);
+}
+
+INSTANTIATE_TEST_SUITE_P(Counts, ColdStartsSnapshotTest,
+                         ::testing::Values(std::pair(0, 1), std::pair(0, 3), std::pair(1, 1),
+                                           std::pair(3, 1), std::pair(2, 2)));
+
+TEST_F(SnapshotTest, MemberStaysAWitnessAfterItsResumptionOnAGateway) {
+  start_cluster(3, 3, 1);
+  TestClient& alice = join("alice");
+  const std::vector<StoredState> copies = copy_disks();
+  kick_identity("mallory");
+  alice.port->is_stopped = true;
+  restore_disks(copies);
+  add_gateway();
+  resume_member(alice);
+  check_replicas_have_stopped();
+}
+
+TEST_F(SnapshotTest, MemberStopsTheShardBesideAReplicaThatWasCutOff) {
+  start_cluster(3, 3, 1);
+  join("alice");
+  const std::vector<StoredState> copies = copy_disks();
+  isolate_host(nodes[get_node(2)].peer_port);
+  run_for(1s);
+  kick_identity("mallory");
+  roll_back({get_node(0), get_node(1)}, copies);
   heal_network();
   run_for(membership::kMaxPollGap / 2);
   check_replicas_have_stopped();

@@ -173,6 +173,7 @@ void DirectoryTest::restore_disks_without_witness(std::vector<StoredState> backu
       proto::StoredShard shard;
       if (!key.starts_with("shard/") || !shard.ParseFromString(bytes)) continue;
       for (uint64_t& id : *shard.mutable_timeline()->mutable_ids()) id ^= mask;
+      shard.mutable_timeline()->set_origin_id(mask);
       bytes = shard.SerializeAsString();
     }
   }
