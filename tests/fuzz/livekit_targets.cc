@@ -70,7 +70,7 @@ void apply_signal_requests(ByteView input) {
       check_property(!error.get_code().empty(), "an error has a code");
     }
     publications.restore_tracks({}, request.sync_state());
-    subscriptions.restore_subscriptions(request.sync_state());
+    subscriptions.restore_subscriptions(request.sync_state(), /*lists_disabled_tracks=*/true);
     subscriptions.apply_subscription(request.subscription());
     subscriptions.apply_settings(request.track_setting());
     const uint32_t bits = request.offer().id();
