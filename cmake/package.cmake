@@ -2,6 +2,7 @@
 include(cmake/copyright.cmake)
 
 install(TARGETS listcast COMPONENT nodes)
+install(TARGETS listcast_turn_filter DESTINATION lib/listcast COMPONENT nodes)
 install(DIRECTORY deploy/systemd/ DESTINATION lib/systemd/system COMPONENT nodes)
 install(FILES deploy/debian/60-listcast.conf DESTINATION lib/sysctl.d COMPONENT nodes)
 install(FILES README.md CHANGELOG.md DESTINATION share/doc/listcast COMPONENT nodes)

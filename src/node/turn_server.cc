@@ -6,6 +6,7 @@
 #include <systemd/sd-daemon.h>
 
 #include <csignal>
+#include <fstream>
 #include <set>
 
 #include "auth/turn_credentials.h"
@@ -15,6 +16,7 @@
 #include "io/event_loop.h"
 #include "io/signal_reader.h"
 #include "io/udp_socket.h"
+#include "node/turn_filter/turn_filter.h"
 
 namespace listcast::node {
 namespace {
@@ -29,6 +31,8 @@ constexpr int kBusyTimeoutMs = 5000;
 struct AccessRules {
   std::set<std::string> secrets;
   std::set<std::string> peer_hosts;
+  // The names of turn_filter.h.
+  std::set<std::string> peer_names;
   bool has_loopback_peer = false;
 
   friend bool operator==(const AccessRules&, const AccessRules&) = default;
@@ -41,8 +45,10 @@ AccessRules load_rules(const TurnOptions& options) {
   for (const std::string& key : cluster::list_gateway_keys(keys))
     rules.secrets.insert(auth::derive_turn_secret(key));
   for (const cluster::GatewayNode& gateway : options.load_config().gateways) {
-    rules.peer_hosts.insert(gateway.media_address.advertised.get_host());
-    rules.has_loopback_peer |= gateway.media_address.advertised.is_loopback();
+    const SocketAddress& address = gateway.media_address.advertised;
+    rules.peer_hosts.insert(address.get_host());
+    rules.peer_names.insert(fmt::format("{} {}", address.get_host(), address.port));
+    rules.has_loopback_peer |= address.is_loopback();
   }
   return rules;
 }
@@ -68,6 +74,17 @@ void store_rules(const std::filesystem::path& file, const AccessRules& rules) {
   replace_rows(database, "turn_secret", "value", rules.secrets);
   replace_rows(database, "allowed_peer_ip", "ip_range", rules.peer_hosts);
   transaction.commit();
+}
+
+void store_peers(const std::filesystem::path& peer_directory, const AccessRules& rules) {
+  std::filesystem::create_directories(peer_directory);
+  for (const auto& entry : std::filesystem::directory_iterator(peer_directory)) {
+    if (!rules.peer_names.contains(entry.path().filename())) std::filesystem::remove(entry);
+  }
+  for (const std::string& name : rules.peer_names) {
+    if (!std::ofstream(peer_directory / name))
+      throw std::runtime_error(fmt::format("cannot create {}", (peer_directory / name).string()));
+  }
 }
 
 std::vector<std::string> list_arguments(const TurnOptions& options,
@@ -123,9 +140,23 @@ void run_turn_server(const TurnOptions& options) {
   const std::filesystem::path database_file = options.runtime_directory / "turn.sqlite";
   AccessRules rules = load_rules(options);
   store_rules(database_file, rules);
-  io::ChildProcess coturn({list_arguments(options, database_file, rules.has_loopback_peer)});
+  const std::filesystem::path peer_directory = options.runtime_directory / "peers";
+  store_peers(peer_directory, rules);
+  const std::filesystem::path module_directory =
+      io::get_executable_path().parent_path().parent_path() / "lib/listcast";
+  // LD_PRELOAD cannot hold a path with a space.
+  io::ChildProcess coturn(
+      {.arguments = list_arguments(options, database_file, rules.has_loopback_peer),
+       .environment = {{"LD_PRELOAD", "turn_filter.so"},
+                       {"LD_LIBRARY_PATH", module_directory},
+                       {kPeerDirectoryVariable, peer_directory},
+                       {kListenPortVariable, std::to_string(options.listen_address.port)}}});
   while (!coturn.wait_for_exit(kStartPollInterval)) {
     if (!is_turn_server_listening(options.listen_address)) continue;
+    if (!std::filesystem::exists(peer_directory / kLoadedMarkerName)) {
+      throw std::runtime_error(
+          fmt::format("coturn has not loaded turn_filter.so from {}", module_directory.string()));
+    }
     ::sd_notify(/*unset_environment=*/0, "READY=1");
     break;
   }
@@ -146,6 +177,7 @@ void run_turn_server(const TurnOptions& options) {
       throw std::runtime_error(fmt::format("coturn has exited with code {}", *exit_code));
     try {
       if (AccessRules next = load_rules(options); next != rules) {
+        store_peers(peer_directory, next);
         store_rules(database_file, next);
         rules = std::move(next);
         spdlog::info("coturn now relays to {} hosts", rules.peer_hosts.size());

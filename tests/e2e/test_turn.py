@@ -7,6 +7,7 @@ import http.server
 import json
 import os
 import select
+import signal
 import socket
 import struct
 import threading
@@ -15,9 +16,7 @@ import time
 import pytest
 import websocket
 
-from harness.local_cluster import (
-    LISTCAST, SOURCE_DIRECTORY, run_listcast, start_process, wait_until
-)
+from harness.local_cluster import LISTCAST, run_listcast, start_process, wait_until
 from livekit_clients import BrowserClient, LiveKitMeeting
 from meeting_page import ChromiumPage
 from test_backend import create_certificate
@@ -116,7 +115,7 @@ def fetch_credentials(gateway_url, token):
     return server
 
 
-def test_member_is_relayed_only_to_the_gateways_client_ports(turn_cluster, namespace):
+def test_member_is_relayed_only_to_the_gateways_media_ports(turn_cluster):
     cluster = turn_cluster
     url = cluster.get_gateway_url("site-0-gateway-0")
     server = fetch_credentials(url, cluster.create_token("call", "ann"))
@@ -135,9 +134,10 @@ def test_member_is_relayed_only_to_the_gateways_client_ports(turn_cluster, names
     for host in (OTHER_HOST, TURN_HOST, "127.0.0.1", "0.0.0.0"):
         assert client.request_permission(host) == 403, host
 
-    namespace.run_command(f"nft -f {SOURCE_DIRECTORY}/deploy/nftables/listcast-turn.nft")
     gateway_host = hosts["site-0-gateway-0"]
-    for port, is_allowed in ((7999, True), (53, False)):
+    media_port = int(nodes["site-0-gateway-0"]["media_address"].split(":")[1])
+    cluster.stop_node("site-0-gateway-0", signal.SIGKILL)
+    for port, is_allowed in ((media_port, True), (media_port + 1, False), (53, False)):
         with socket.socket(type=socket.SOCK_DGRAM) as peer:
             peer.bind((gateway_host, port))
             body = encode_peer(gateway_host, port) + encode_attribute(DATA, b"x")
