@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "admin/sealed_exchange.h"
 #include "io/clock.h"
 
 namespace listcast::admin {
@@ -71,6 +72,20 @@ void AdminServer::add_route(Method method, const std::string& pattern, Handler h
 
 void AdminServer::add_privileged_route(Method method, const std::string& pattern, Handler handler) {
   add_checked_route(privileged_tokens_, method, pattern, std::move(handler));
+}
+
+void AdminServer::add_sealed_route(const std::string& node_name, const std::string& pattern,
+                                   Handler handler) {
+  add_privileged_route(Method::kPost, pattern, [=, this](HttpRequest request) {
+    std::unique_lock lock(tokens_mutex_);
+    const SealedExchange exchange(privileged_tokens_, node_name, request);
+    lock.unlock();
+    request.body = exchange.open_request(request.body);
+    HttpResponse response = handler(request);
+    response.body = exchange.seal_response(response.body);
+    response.content_type = "application/octet-stream";
+    return response;
+  });
 }
 
 void AdminServer::add_gateway_route(Method method, const std::string& pattern, Handler handler) {

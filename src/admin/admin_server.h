@@ -54,7 +54,9 @@ class AdminServer {
   void add_route(Method method, const std::string& pattern, Handler handler);
   // The same for a route that accepts only the tokens of set_privileged_tokens.
   void add_privileged_route(Method method, const std::string& pattern, Handler handler);
-  // The same for one that accepts only those of set_gateway_tokens.
+  // A privileged POST route whose bodies are sealed (sealed_exchange.h) for `node_name`.
+  void add_sealed_route(const std::string& node_name, const std::string& pattern, Handler handler);
+  // A route that accepts only the tokens of set_gateway_tokens.
   void add_gateway_route(Method method, const std::string& pattern, Handler handler);
   // Adds a GET route that requires no token.
   void add_public_route(const std::string& pattern, Handler handler);

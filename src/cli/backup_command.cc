@@ -61,8 +61,7 @@ class ShardReader {
       for (size_t index = start; index < std::min(start + kReadBatchSize, names.size()); ++index)
         batch.add_names(names[index]);
       directory::proto::RegisterList list;
-      if (!list.ParseFromString(nodes_.send_request(node_indexes_.front(), admin::Method::kPost,
-                                                    "/v1/register-reads", {},
+      if (!list.ParseFromString(nodes_.send_request(node_indexes_.front(), "/v2/register-reads", {},
                                                     batch.SerializeAsString())) ||
           list.entries_size() != batch.names_size()) {
         throw std::runtime_error("a directory node sent a malformed list of registers");
@@ -89,7 +88,7 @@ class BackupCommand final : public Command {
 
   ExitCode run_command() override {
     check_backup_destination(file_);
-    const DirectoryNodes nodes(options_.load_config(), options_.load_keys());
+    DirectoryNodes nodes(options_.load_config(), options_.load_keys());
     nodes.require_link_key();
     std::vector<NodeReport> reports = wait_for_majorities(nodes);
     std::vector<NodeReport> serving_reports;

@@ -4,6 +4,8 @@
 
 #include <thread>
 
+#include "admin/sealed_exchange.h"
+#include "admin/visit_concurrently.h"
 #include "cli/node_requests.h"
 #include "cluster/config_error.h"
 #include "cluster/key_roles.h"
@@ -18,22 +20,18 @@ constexpr Duration kPollInterval = 20ms;
 // Longer than a replica takes to give up on a majority, or a slow disk to sync a shard.
 constexpr std::chrono::milliseconds kRequestTimeout = 10s;
 
-std::string send_signed_request(const cluster::NodeSummary& node, const cluster::ClusterKeys& keys,
-                                admin::Method method, const std::string& path,
-                                const admin::QueryParameters& query, const std::string& body) {
-  admin::HttpResponse response;
+void send_signed_request(const cluster::NodeSummary& node, const cluster::ClusterKeys& keys,
+                         const std::function<void(const admin::AdminClient&)>& send_request) {
   try {
     monitor::send_node_request(node, keys, [&](admin::AdminClient client) {
       client.timeout = kRequestTimeout;
-      response = client.send_request(method, path, query, body);
-      admin::check_status(response);
+      send_request(client);
       return nlohmann::json();
     });
   } catch (const admin::HttpError& error) {
     throw admin::HttpError(error.get_status(), fmt::format("{}: {}", node.name, error.what()),
                            error.get_code());
   }
-  return std::move(response.body);
 }
 
 }  // namespace
@@ -48,22 +46,33 @@ DirectoryNodes::DirectoryNodes(cluster::ClusterConfig config, cluster::ClusterKe
 }
 
 void DirectoryNodes::initialize_disk(size_t node_index) const {
-  send_signed_request(nodes_[node_index], files_.keys, admin::Method::kPost, "/v1/initialize", {},
-                      "");
+  send_signed_request(nodes_[node_index], files_.keys, [](const admin::AdminClient& client) {
+    client.request_json(admin::Method::kPost, "/v1/initialize");
+  });
 }
 
-void DirectoryNodes::require_link_key() const {
+void DirectoryNodes::require_link_key() {
+  has_sealed_reports_ = true;
   if (!peer_keys_.admin.empty()) return;
   throw cluster::ConfigError(
       "the keys file has no [[directory_link]] key, which a backup or restore needs; use the whole "
       "keys.toml or a directory node's");
 }
 
-std::string DirectoryNodes::send_request(size_t node_index, admin::Method method,
-                                         const std::string& path,
-                                         const admin::QueryParameters& query,
+std::string DirectoryNodes::send_request(size_t node_index, const std::string& path,
+                                         admin::QueryParameters query,
                                          const std::string& body) const {
-  return send_signed_request(nodes_[node_index], peer_keys_, method, path, query, body);
+  std::string response_body;
+  send_signed_request(nodes_[node_index], peer_keys_, [&](const admin::AdminClient& client) {
+    const admin::SealedExchange exchange(client.token, get_name(node_index), query);
+    const admin::HttpResponse response =
+        client.send_request(admin::Method::kPost, path, query, exchange.seal_request(body));
+    if (response.status == 404)
+      throw admin::HttpError(503, "its release cannot encrypt a backup; upgrade it first");
+    admin::check_status(response);
+    response_body = exchange.open_response(response.body);
+  });
+  return response_body;
 }
 
 directory::ShardSnapshot DirectoryNodes::fetch_shard(
@@ -73,9 +82,8 @@ directory::ShardSnapshot DirectoryNodes::fetch_shard(
   bool has_page = false;
   admin::QueryParameters query = {{"values", includes_values ? "1" : "0"}};
   for (directory::proto::RegisterPage page; !page.is_last();) {
-    if (!page.ParseFromString(send_request(node_index, admin::Method::kGet,
-                                           fmt::format("/v1/shards/{}/registers", shard_index),
-                                           query)) ||
+    if (!page.ParseFromString(
+            send_request(node_index, fmt::format("/v2/shards/{}/registers", shard_index), query)) ||
         (!page.is_last() && page.registers().entries().empty())) {
       throw std::runtime_error(fmt::format("{} sent a malformed page", get_name(node_index)));
     }
@@ -93,7 +101,16 @@ directory::ShardSnapshot DirectoryNodes::fetch_shard(
 }
 
 std::vector<monitor::NodeReport> DirectoryNodes::inspect_nodes() const {
-  return cli::inspect_nodes(nodes_, files_);
+  std::vector<monitor::NodeReport> reports = cli::inspect_nodes(nodes_, files_);
+  admin::visit_concurrently(has_sealed_reports_ ? reports.size() : 0, [&](size_t index) {
+    if (reports[index].status.is_null()) return;
+    try {
+      reports[index].status = nlohmann::json::parse(send_request(index, "/v2/status"));
+    } catch (const admin::HttpError& error) {
+      reports[index] = {error.get_status() == 401 ? "unauthorized" : "unreachable", error.what()};
+    }
+  });
+  return reports;
 }
 
 std::vector<monitor::NodeReport> DirectoryNodes::wait_for_reports(

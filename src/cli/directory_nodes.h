@@ -29,12 +29,12 @@ class DirectoryNodes {
   const std::string& get_name(size_t node_index) const { return nodes_[node_index].name; }
 
   void initialize_disk(size_t node_index) const;
-  // Throws ConfigError if the keys lack the one that send_request and fetch_shard sign with.
-  void require_link_key() const;
-  // Returns the body of a 2xx response, or throws an HttpError that names the node.
-  std::string send_request(size_t node_index, admin::Method method, const std::string& path,
-                           const admin::QueryParameters& query = {},
-                           const std::string& body = "") const;
+  // Throws ConfigError if the keys lack the one that send_request and fetch_shard seal with. The
+  // reports' status is sealed too from then on. Not thread-safe.
+  void require_link_key();
+  // Returns the body of a sealed 2xx response, or throws an HttpError that names the node.
+  std::string send_request(size_t node_index, const std::string& path,
+                           admin::QueryParameters query = {}, const std::string& body = "") const;
   // Reads one disk's copy of a shard. Calls `check_page`, if set, with each page.
   directory::ShardSnapshot fetch_shard(
       size_t node_index, uint32_t shard_index, bool includes_values,
@@ -59,6 +59,7 @@ class DirectoryNodes {
   // Its admin tokens are those that the directory_link keys give.
   cluster::ClusterKeys peer_keys_;
   std::vector<cluster::NodeSummary> nodes_;
+  bool has_sealed_reports_ = false;
 };
 
 // Whether the node has answered, and has opened its database.

@@ -94,7 +94,9 @@ Reports wait_for_stops(const DirectoryNodes& nodes, Duration timeout) {
   return reports;
 }
 
-Backup read_surviving_disks(const DirectoryNodes& nodes, const Reports& reports) {
+// Also fills `ancestors`, by shard.
+Backup read_surviving_disks(const DirectoryNodes& nodes, const Reports& reports,
+                            std::vector<std::optional<uint64_t>>& ancestors) {
   Backup backup = describe_directory(nodes.get_config(), reports);
   const std::vector<uint32_t> indexes = nodes.list_unavailable_shards(reports);
   for (const uint32_t index : indexes) backup.shards[index] = {};
@@ -106,6 +108,7 @@ Backup read_surviving_disks(const DirectoryNodes& nodes, const Reports& reports)
           nodes.fetch_shard(node_index, indexes[position], /*includes_values=*/true);
     });
     backup.shards.at(indexes[position]) = directory::merge_surviving_disks(snapshots);
+    ancestors.at(indexes[position]) = directory::find_common_ancestor(snapshots);
   };
   admin::visit_concurrently(indexes.size(), read_shard, kConcurrentShardCount);
   return backup;
@@ -151,13 +154,14 @@ class RestoreCommand final : public Command {
 
  private:
   void restore_directory() {
-    const DirectoryNodes nodes(options_.load_config(), options_.load_keys());
+    DirectoryNodes nodes(options_.load_config(), options_.load_keys());
     nodes.require_link_key();
     std::optional<Backup> file_backup;
     if (!file_option_->empty())
       check_cluster(file_backup.emplace(load_backup(file_)), nodes.get_config());
     const Reports reports = wait_for_stops(nodes, 1s * wait_seconds_);
-    const Backup disks = read_surviving_disks(nodes, reports);
+    std::vector<std::optional<uint64_t>> ancestors(nodes.get_config().directory.shard_count);
+    const Backup disks = read_surviving_disks(nodes, reports, ancestors);
     if (file_backup) check_origin(*file_backup, disks, has_directory_id(reports));
     check_need(disks, has_directory_id(reports));
     Backup source = file_backup ? std::move(*file_backup) : Backup(disks);
@@ -172,6 +176,7 @@ class RestoreCommand final : public Command {
     std::vector<directory::ShardInstallation> installations;
     for (const auto& [index, shard] : disks.shards) {
       options.min_issue_time_ms = shard.content.min_issue_time_ms;
+      options.ancestor = ancestors[index];
       installations.push_back(prepare_installation(source, index, options, random));
     }
     save_disks(disks);

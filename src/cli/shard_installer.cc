@@ -3,12 +3,15 @@
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
+#include "admin/sealed_exchange.h"
 #include "admin/visit_concurrently.h"
 #include "http/codec.h"
 #include "membership/placement.h"
 
 namespace listcast::cli {
 namespace {
+
+constexpr size_t kPartSize = http::kMaxRequestBodyBytes - admin::SealedExchange::kOverheadSize;
 
 std::string encode_installation(const directory::ShardInstallation& installation) {
   directory::proto::Installation message;
@@ -32,11 +35,10 @@ std::string upload_shard(const DirectoryNodes& nodes,
   std::string checksum =
       absl::BytesToHexString(std::string(as_text(directory::compute_checksum(bytes))));
   visit_replicas(nodes, installation.index, [&](size_t node_index) {
-    for (size_t offset = 0; offset < bytes.size(); offset += http::kMaxRequestBodyBytes) {
-      nodes.send_request(node_index, admin::Method::kPost,
-                         fmt::format("/v1/shards/{}/upload", installation.index),
+    for (size_t offset = 0; offset < bytes.size(); offset += kPartSize) {
+      nodes.send_request(node_index, fmt::format("/v2/shards/{}/upload", installation.index),
                          {{"checksum", checksum}, {"offset", std::to_string(offset)}},
-                         bytes.substr(offset, http::kMaxRequestBodyBytes));
+                         bytes.substr(offset, kPartSize));
     }
   });
   return checksum;
@@ -47,9 +49,8 @@ bool install_upload(const DirectoryNodes& nodes, uint32_t shard_index,
                     const std::string& checksum) {
   std::atomic<uint32_t> installed_count = 0;
   visit_replicas(nodes, shard_index, [&](size_t node_index) {
-    const std::string body = nodes.send_request(node_index, admin::Method::kPost,
-                                                fmt::format("/v1/shards/{}/install", shard_index),
-                                                {{"checksum", checksum}});
+    const std::string body = nodes.send_request(
+        node_index, fmt::format("/v2/shards/{}/install", shard_index), {{"checksum", checksum}});
     if (nlohmann::json::parse(body).at("installed")) ++installed_count;
   });
   return installed_count == nodes.get_config().directory.replica_count;

@@ -11,6 +11,10 @@ namespace {
 
 constexpr uint64_t kOriginMask = 0xffff'ffff'0000'0000;
 
+// A restore keeps these bits of the timeline id that it replaces. A repetition then tells the disks
+// that an interrupted one has reached from those of another history.
+constexpr uint64_t kAncestorMask = 0xffff'ffff;
+
 const BackupShard& get_usable_shard(const Backup& backup, uint32_t shard_index,
                                     bool keeps_members) {
   const auto shard = backup.shards.find(shard_index);
@@ -37,8 +41,23 @@ bool have_common_origin(uint64_t left_id, uint64_t right_id) {
   return ((left_id ^ right_id) & kOriginMask) == 0;
 }
 
+std::optional<uint64_t> find_common_ancestor(std::span<const ShardSnapshot> snapshots) {
+  for (const ShardSnapshot& first : snapshots) {
+    for (const uint64_t id : first.timeline_ids) {
+      const auto is_related = [&](uint64_t other) { return ((id ^ other) & kAncestorMask) == 0; };
+      if (std::ranges::all_of(snapshots, [&](const ShardSnapshot& snapshot) {
+            return snapshot.timeline_ids.empty() ||
+                   std::ranges::any_of(snapshot.timeline_ids, is_related);
+          }))
+        return id & kAncestorMask;
+    }
+  }
+  return std::nullopt;
+}
+
 BackupShard merge_surviving_disks(std::span<const ShardSnapshot> snapshots) {
-  BackupShard shard{!has_common_timeline(snapshots) ? BackupSource::kSeveralTimelines
+  BackupShard shard{!has_common_timeline(snapshots) && !find_common_ancestor(snapshots)
+                        ? BackupSource::kSeveralTimelines
                     : std::ranges::any_of(snapshots, &ShardSnapshot::is_intact)
                         ? BackupSource::kOneTimeline
                         : BackupSource::kNoIntactDisk};
@@ -49,7 +68,9 @@ BackupShard merge_surviving_disks(std::span<const ShardSnapshot> snapshots) {
 ShardInstallation prepare_installation(const Backup& backup, uint32_t shard_index,
                                        const RestoreOptions& options, Random& random) {
   const BackupShard& shard = get_usable_shard(backup, shard_index, options.keeps_members);
-  ShardInstallation installation{shard_index, options.directory_id, random() | 1, shard.content};
+  uint64_t timeline_id = random() | 1;
+  if (options.ancestor) timeline_id = (timeline_id << 32) | *options.ancestor;
+  ShardInstallation installation{shard_index, options.directory_id, timeline_id, shard.content};
   ShardContent& content = installation.content;
   content.min_issue_time_ms = std::max(content.min_issue_time_ms, options.min_issue_time_ms);
   // Without an intact disk, any kick may be lost.

@@ -18,6 +18,8 @@ struct RestoreOptions {
   RevocationClock clock;
   // That of the remaining disks, which a restore after the backup may have raised.
   int64_t min_issue_time_ms = 0;
+  // That of the remaining disks. See find_common_ancestor.
+  std::optional<uint64_t> ancestor;
 };
 
 // Returns the id for a restore of `backup_id` onto blank disks. It differs, which fences the former
@@ -25,6 +27,9 @@ struct RestoreOptions {
 uint64_t derive_directory_id(uint64_t backup_id, Random& random);
 bool have_common_origin(uint64_t left_id, uint64_t right_id);
 
+// Returns what the disks' timelines share if they are one, or a restore has made some from the
+// other.
+std::optional<uint64_t> find_common_ancestor(std::span<const ShardSnapshot> snapshots);
 // Merges the copies that the disks of a stopped shard hold.
 BackupShard merge_surviving_disks(std::span<const ShardSnapshot> snapshots);
 

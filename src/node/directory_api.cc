@@ -251,7 +251,8 @@ HttpResponse make_binary_response(const google::protobuf::MessageLite& message) 
   return {.body = message.SerializeAsString(), .content_type = "application/x-protobuf"};
 }
 
-std::unique_ptr<admin::AdminServer> start_directory_api(const SocketAddress& address,
+std::unique_ptr<admin::AdminServer> start_directory_api(const std::string& node_name,
+                                                        const SocketAddress& address,
                                                         const cluster::ClusterKeys& keys,
                                                         const DirectoryAccess& access) {
   using admin::Method;
@@ -302,7 +303,7 @@ std::unique_ptr<admin::AdminServer> start_directory_api(const SocketAddress& add
                             std::bind_front(run_forwarded_request, access));
   server->set_privileged_tokens(cluster::list_peer_tokens(keys));
   server->set_gateway_tokens(cluster::list_gateway_keys(keys));
-  add_disk_routes(*server, access);
+  add_disk_routes(*server, node_name, access);
   if (access.add_routes) access.add_routes(*server);
   server->start();
   return server;

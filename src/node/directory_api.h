@@ -30,7 +30,8 @@ void visit_replica(const DirectoryAccess& access,
 admin::HttpResponse make_binary_response(const google::protobuf::MessageLite& message);
 
 // Starts a directory node's HTTP API (docs/directory-protocol.md).
-std::unique_ptr<admin::AdminServer> start_directory_api(const SocketAddress& address,
+std::unique_ptr<admin::AdminServer> start_directory_api(const std::string& node_name,
+                                                        const SocketAddress& address,
                                                         const cluster::ClusterKeys& keys,
                                                         const DirectoryAccess& access);
 

@@ -156,26 +156,34 @@ HttpResponse install_shard(const DirectoryAccess& access, UploadBuffers& uploads
 
 }  // namespace
 
-void add_disk_routes(admin::AdminServer& server, const DirectoryAccess& access) {
+void add_disk_routes(admin::AdminServer& server, const std::string& node_name,
+                     const DirectoryAccess& access) {
   using admin::Method;
   server.add_route(Method::kPost, "/v1/initialize", std::bind_front(initialize_disk, access));
-  // Registers hold the members' secrets, which a monitor's admin token must not reveal.
-  server.add_privileged_route(Method::kPost, "/v1/register-reads",
-                              std::bind_front(read_registers, access));
-  const std::string shard_path = "/v1/shards/([0-9]{1,4})";
-  server.add_privileged_route(Method::kGet, shard_path + "/registers",
-                              std::bind_front(list_registers, access));
+  // Registers hold the members' secrets, which neither a monitor's admin token nor the network must
+  // reveal.
+  server.add_sealed_route(node_name, "/v2/status", [access](const HttpRequest&) {
+    return admin::make_json_response(format_directory_status(access.get_status()));
+  });
+  server.add_sealed_route(node_name, "/v2/register-reads", std::bind_front(read_registers, access));
+  const std::string shard_path = "/v2/shards/([0-9]{1,4})";
+  server.add_sealed_route(node_name, shard_path + "/registers",
+                          std::bind_front(list_registers, access));
   const auto uploads = std::make_shared<UploadBuffers>();
+  server.add_sealed_route(node_name, shard_path + "/upload", [uploads](const HttpRequest& request) {
+    uploads->append_part(read_shard_index(request), request.get_parameter("checksum"),
+                         request.get_integer_parameter("offset", INT_MAX), request.body);
+    return admin::make_json_response(nlohmann::json::object());
+  });
+  server.add_sealed_route(node_name, shard_path + "/install",
+                          [access, uploads](const HttpRequest& request) {
+                            return install_shard(access, *uploads, request);
+                          });
   server.add_privileged_route(
-      Method::kPost, shard_path + "/upload", [uploads](const HttpRequest& request) {
-        uploads->append_part(read_shard_index(request), request.get_parameter("checksum"),
-                             request.get_integer_parameter("offset", INT_MAX), request.body);
-        return admin::make_json_response(nlohmann::json::object());
+      Method::kGet, "/v1/shards/.*", [](const HttpRequest&) -> HttpResponse {
+        throw HttpError(410,
+                        "a backup or restore needs a `listcast` command of this node's release");
       });
-  server.add_privileged_route(Method::kPost, shard_path + "/install",
-                              [access, uploads](const HttpRequest& request) {
-                                return install_shard(access, *uploads, request);
-                              });
 }
 
 }  // namespace listcast::node

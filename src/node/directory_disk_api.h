@@ -6,6 +6,7 @@
 namespace listcast::node {
 
 // Adds the routes behind `listcast directory init`, `backup` and `restore` (docs/directory.md).
-void add_disk_routes(admin::AdminServer& server, const DirectoryAccess& access);
+void add_disk_routes(admin::AdminServer& server, const std::string& node_name,
+                     const DirectoryAccess& access);
 
 }  // namespace listcast::node

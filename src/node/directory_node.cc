@@ -119,8 +119,9 @@ class DirectoryNode {
         replica_->handle_client_datagram(now, source, datagram, queue_delay);
       });
     });
-    api_ = start_directory_api(get_own_node(config_).admin_address.get_listen_address(),
-                               config_.keys, access_);
+    api_ =
+        start_directory_api(options.name, get_own_node(config_).admin_address.get_listen_address(),
+                            config_.keys, access_);
     config_task_.emplace(0s, kConfigBatchInterval,
                          [this] { config_service_.run_batch(io::read_clock()); });
     spdlog::info("directory {} serves clients on {}", options.name,

@@ -1,7 +1,12 @@
 """`listcast directory init`, `backup` and `restore`, as docs/operations.md describes them."""
 
+import contextlib
+import select
 import shutil
 import signal
+import socket
+import socketserver
+import threading
 import urllib.error
 
 import pytest
@@ -127,6 +132,62 @@ def test_admin_token_alone_reads_no_register(directory, tmp_path):
     directory.run_command("keys", "export", "monitor", keys)
     arguments = ["directory", "backup", tmp_path / "backup", "--keys", keys]
     assert "[[directory_link]]" in directory.run_command(*arguments, exit_code=2).stderr
+
+
+@contextlib.contextmanager
+def run_proxy(address, transform_response):
+    """Yields the address of a TCP proxy on the host of `address`."""
+    host, port = address.split(":")
+
+    class Handler(socketserver.BaseRequestHandler):
+        def handle(self):
+            server = socket.create_connection((host, int(port)))
+            with server, contextlib.suppress(OSError):
+                while True:
+                    source = select.select([self.request, server], [], [])[0][0]
+                    if not (data := source.recv(1 << 20)):
+                        return
+                    if source is server:
+                        self.request.sendall(transform_response(data))
+                    else:
+                        server.sendall(data)
+
+    with socketserver.ThreadingTCPServer((host, 0), Handler, bind_and_activate=False) as proxy:
+        proxy.request_queue_size = 128
+        proxy.server_bind()
+        proxy.server_activate()
+        threading.Thread(target=proxy.serve_forever).start()
+        try:
+            yield f"{host}:{proxy.server_address[1]}"
+        finally:
+            proxy.shutdown()
+
+
+def test_network_neither_reads_nor_alters_a_backup(directory, tmp_path):
+    directory.run_command("call", "create", "board-meeting")
+    responses, is_altering = [], False
+
+    def transform_response(data):
+        responses.append(data)
+        if is_altering and b"application/json" not in data and len(data) > 400:
+            return data[:-1] + bytes([data[-1] ^ 1])
+        return data
+
+    text, proxied_file = directory.cluster_file.read_text(), tmp_path / "proxied.toml"
+    with contextlib.ExitStack() as stack:
+        for node in directory.read_nodes("directory").values():
+            address = node["admin_address"]
+            proxy_address = stack.enter_context(run_proxy(address, transform_response))
+            text = text.replace(address, proxy_address)
+        proxied_file.write_text(text)
+        options = ("--cluster", proxied_file, "--keys", directory.keys_file)
+        assert directory.run_json("directory", "backup", tmp_path / "first", *options)["call_count"]
+        assert b"board-meeting" not in b"".join(responses)
+        is_altering = True
+        result = directory.run_command(
+            "directory", "backup", tmp_path / "second", *options, exit_code=None
+        )
+    assert "altered in transit" in result.stderr and not (tmp_path / "second").exists()
 
 
 def test_created_call_without_members_is_counted_and_restored(directory, tmp_path):

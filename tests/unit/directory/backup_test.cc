@@ -251,5 +251,25 @@ TEST_F(BackupTest, MembersAreKeptOnlyFromOneTimeline) {
   EXPECT_EQ(prepare(false).values.at("call").second->members_size(), 0);
 }
 
+TEST_F(BackupTest, DisksOfInterruptedRestoresAreOneTimeline) {
+  start_cluster(3, 3, 1);
+  join("alice");
+  run_for(1s);
+  std::vector<ShardSnapshot> snapshots = {nodes[0].replica->export_shard(0), {}, {}};
+  // Each attempt reaches one disk.
+  for (const size_t index : {1, 2, 0, 1}) {
+    const Backup backup{.shard_count = 1, .shards = {{0, merge_surviving_disks(snapshots)}}};
+    const ShardInstallation installation =
+        prepare_installation(backup, 0,
+                             {.keeps_members = true,
+                              .clock = {get_wall_time()},
+                              .ancestor = find_common_ancestor(snapshots)},
+                             random);
+    ASSERT_EQ(installation.content.values.at("call").second->members_size(), 1);
+    snapshots[index] = {true, {installation.timeline_id}, installation.content};
+    EXPECT_FALSE(has_common_timeline(snapshots));
+  }
+}
+
 }  // namespace
 }  // namespace listcast::directory
