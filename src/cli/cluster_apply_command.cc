@@ -94,7 +94,7 @@ class ApplyCommand final : public Command {
   ClusterConfig save_file(const ClusterKeys& keys, std::set<std::string>& previous_names) const {
     const std::filesystem::path file = options_.get_cluster_file();
     const cluster::EditLock lock(file);
-    const OperatorFile operator_file(file);
+    OperatorFile operator_file(file);
     const ClusterConfig& edited = operator_file.get_file().config;
     for (int attempt = 1;; ++attempt) {
       // A node without a majority may have an earlier file, or none. The directory then refuses it
@@ -103,6 +103,7 @@ class ApplyCommand final : public Command {
           fleet::fetch_revisions(fleet::list_config_nodes(edited)).front().node, &edited, keys);
       const ClusterConfig& current = base.file.config;
       for (const NodeSummary& node : cluster::list_nodes(current)) previous_names.insert(node.name);
+      operator_file.update_base(base.file);
       // Release 0.6.0 does not say whether a file is stored.
       const bool needs_merge = base.is_stored && current.revision > 0 && edited != current;
       if (needs_merge && !operator_file.get_base() &&
@@ -114,6 +115,7 @@ class ApplyCommand final : public Command {
       }
       const ClusterConfig next =
           needs_merge && operator_file.get_base() ? operator_file.merge_edits(current) : edited;
+      operator_file.record_submission();
       try {
         ClusterConfig saved =
             fleet::submit_file(current, keys, {base, next, {cluster::compute_version(edited)}})
@@ -176,7 +178,7 @@ class FetchCommand final : public Command {
   ExitCode run_command() override {
     const std::filesystem::path file = options_.get_cluster_file();
     const cluster::EditLock lock(file);
-    const OperatorFile operator_file(file);
+    OperatorFile operator_file(file);
     const ClusterConfig& edited = operator_file.get_file().config;
     const ClusterKeys keys = options_.load_keys();
     cluster::require_keys(keys, cluster::KeyRole::kGateway);
@@ -192,7 +194,9 @@ class FetchCommand final : public Command {
                                      "know of no later file than {}",
                                      file.string()));
     }
-    const ClusterConfig stored = fleet::fetch_config(node, &edited, keys).file.config;
+    const cluster::VersionedConfig stored_file = fleet::fetch_config(node, &edited, keys).file;
+    const ClusterConfig& stored = stored_file.config;
+    operator_file.update_base(stored_file);
     const ClusterConfig config = base ? operator_file.merge_edits(stored) : stored;
     if (!base && config != edited) {
       std::filesystem::copy_file(file, file.string() + ".previous",

@@ -55,10 +55,13 @@ bool is_registered(const ClusterConfig& config, const fleet::Registration& regis
 // Two hosts with one host name would otherwise take the entry from each other. The firewall may
 // close a relay's admin port to other relays. The directory asks a gateway itself.
 void check_name_is_free(const ClusterConfig& config, const ClusterKeys& keys,
-                        const std::string& name) {
+                        const fleet::Registration& registration) {
+  const std::string& name = registration.name;
   const std::vector<NodeSummary> nodes = cluster::list_nodes(config);
   const NodeSummary* node = cluster::find_node(nodes, name);
   if (node == nullptr) return;
+  if (node->kind != (registration.is_gateway ? "gateway" : "relay"))
+    throw cluster::ConfigError(fmt::format("{} is a {}; choose another --name", name, node->kind));
   const cluster::RelayNode* relay = cluster::find_node(config.relays, name);
   std::future<bool> answers_ping = std::async(std::launch::async, [relay] {
     return relay != nullptr && admin::ping_relay(relay->client_address.advertised);
@@ -248,14 +251,14 @@ void RegistrationOptions::register_node(const node::NodeOptions& options,
           fleet::fetch_config(node, /*current=*/nullptr, keys).file);
     }
     if (report.is_confirmed || !is_registered(file->config, registration_)) {
-      check_name_is_free(file->config, keys, options.name);
+      check_name_is_free(file->config, keys, registration_);
       return source.adopt_config(submit_registration(file->config, keys, get_deadline));
     }
   } catch (const HttpError& error) {
     if (error.get_status() == 401 || !file || !is_registered(file->config, registration_)) throw;
   }
   // A listed node needs no directory.
-  check_name_is_free(file->config, keys, options.name);
+  check_name_is_free(file->config, keys, registration_);
   registration_.secret.clear();
   source.adopt_config(file);
 }

@@ -37,8 +37,7 @@ class ReloadCommand final : public Command {
   ExitCode run_command() override {
     const cluster::ClusterKeys keys = options_.load_keys();
     const cluster::ClusterConfig config =
-        is_local_ ? options_.load_node_config(data_directory_, names_.front())
-                  : OperatorFile(options_.get_cluster_file()).find_expected_config(keys);
+        is_local_ ? options_.load_node_config(data_directory_, names_.front()) : submit_file(keys);
     std::vector<NodeSummary> nodes = select_nodes(config, names_);
     for (NodeSummary& node : nodes) {
       const bool is_gateway = node.key_role == cluster::KeyRole::kGateway;
@@ -72,6 +71,17 @@ class ReloadCommand final : public Command {
   }
 
  private:
+  cluster::ClusterConfig submit_file(const cluster::ClusterKeys& keys) const {
+    OperatorFile file(options_.get_cluster_file());
+    cluster::ClusterConfig config = file.find_expected_config(keys);
+    try {
+      file.record_submission();
+    } catch (const std::system_error& error) {
+      fmt::print(stderr, "Run `listcast cluster fetch` before the next edit: {}\n", error.what());
+    }
+    return config;
+  }
+
   CommonOptions options_;
   std::vector<std::string> names_;
   std::string data_directory_;

@@ -123,7 +123,7 @@ class StatusCommand final : public Command {
   }
 
   ExitCode run_command() override {
-    const OperatorFile file(options_.get_cluster_file());
+    OperatorFile file(options_.get_cluster_file());
     cluster::ClusterConfig config;
     LocalFiles files{.keys = options_.load_keys()};
     cluster::require_keys(files.keys, cluster::KeyRole::kMonitor);

@@ -114,8 +114,11 @@ Selection select_config(const NodeFiles& files, std::string_view node_name) {
   if (!files.installed) return {files.followed->config};
   const VersionedConfig& installed = *files.installed;
   if (!files.followed) {
-    return {installed.config, Selection::Source::kSingleFile,
-            installed.is_edited() ? files.merge_base : files.installed};
+    FilePointer base = installed.is_edited() ? files.merge_base : files.installed;
+    // The file was made from a stored revision that the node has yet to get.
+    if (base && base->base.revision < installed.base.revision && !installed.base.digest.empty())
+      base = std::make_shared<VersionedConfig>(base->config, installed.base);
+    return {installed.config, Selection::Source::kSingleFile, base};
   }
   const VersionedConfig& followed = *files.followed;
   const VersionedConfig* base = files.merge_base && files.merge_base->base == installed.base

@@ -110,7 +110,9 @@ void ConfigFollower::submit_edits(TimePoint now, const ClusterConfig& running) {
   FileChange change{{*latest_file_}, stored};
   if (selection.source == cluster::Selection::Source::kMerge) {
     change.config = selection.config;
-    change.merged_files = {cluster::compute_version(source_.get_state().files.installed->config)};
+    // After a conflict, the operator's next apply has to report it.
+    if (selection.refusal.empty())
+      change.merged_files = {cluster::compute_version(source_.get_state().files.installed->config)};
   }
   // Neither the disk nor the clients' node list can go back.
   if (get_placement_number(running) > get_placement_number(change.config))

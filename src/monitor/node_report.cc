@@ -41,6 +41,7 @@ json send_node_request(const cluster::NodeSummary& node, const cluster::ClusterK
                        const std::function<json(admin::AdminClient)>& send_request) {
   const std::vector<std::string> tokens =
       node.key_role == cluster::KeyRole::kGateway ? cluster::list_gateway_keys(keys) : keys.admin;
+  if (tokens.empty()) throw admin::HttpError(401, "the keys file has no [[admin]] key");
   for (size_t index = 0;; ++index) {
     try {
       return send_request({node.admin_address.get_host(), node.admin_address.port, tokens[index]});

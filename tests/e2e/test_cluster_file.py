@@ -12,7 +12,9 @@ import listcast
 import pytest
 
 from harness.local_cluster import Cluster, wait_until
-from registered_nodes import list_states, start_registered_node, wait_for_running_nodes
+from registered_nodes import (
+    list_register_arguments, list_states, start_registered_node, wait_for_running_nodes
+)
 
 
 class DeployedCluster(Cluster):
@@ -250,6 +252,23 @@ def test_copied_file_of_a_higher_revision_keeps_the_registered_nodes(cluster):
     cluster.register_relays("second")
     wait_for_running_nodes(cluster)
     assert cluster.fetch_stored_config()["relays"][0]["weight"] == 2
+
+
+def test_apply_undoes_an_edit_that_was_copied(cluster):
+    cluster.run_command("cluster", "apply", "--wait", 0, exit_code=None)
+    cluster.run_command("cluster", "add-gateway", "site-0", *cluster.allocate_hosts(1))
+    cluster.install_file(*DIRECTORIES)
+    cluster.run_command("reload", *DIRECTORIES)
+    wait_until(lambda: cluster.list_stored_names("gateways"))
+    cluster.run_command("cluster", "remove-gateway", "site-0-gateway-0")
+    cluster.run_command("cluster", "apply", "--wait", 0, exit_code=None)
+    assert not cluster.list_stored_names("gateways")
+
+
+def test_gateway_with_the_name_of_a_relay_is_refused(cluster):
+    host = cluster.allocate_hosts(1)[0]
+    arguments = list_register_arguments(cluster, "gateway", "site-0-relay-0", host)
+    assert "site-0-relay-0 is a relay" in cluster.run_command(*arguments, exit_code=2).stderr
 
 
 def test_relays_keep_their_ids(cluster):
