@@ -337,6 +337,9 @@ def test_restore_ends_the_wait_for_a_lost_removed_node(make_cluster, tmp_path):
             cluster.stop_node(name, signal.SIGKILL)
         shutil.rmtree(cluster.get_data_directory(lost))
         cluster.run_command("cluster", "remove-directory", removed)
+        # The node refuses the step while it has noticed only two of the failures.
+        wait_until(lambda: not any(
+            peer["reachable"] for peer in cluster.fetch_json(intact, "/v1/status")["peers"]))
         cluster.run_command("reload", intact)
         start_nodes(cluster, [lagging, lost])
         wait_until(lambda: "removed and stopped" in cluster.run_command(
