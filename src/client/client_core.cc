@@ -173,9 +173,10 @@ void ClientCore::refuse_repeated_data(bool refuses) {
         refuses ? std::optional(implementation_->resumption_time) : std::nullopt);
 }
 
-void ClientCore::confirm_data(std::uint32_t sender_id, std::uint64_t message_id) {
+void ClientCore::confirm_data(std::uint32_t sender_id, std::uint64_t message_id,
+                              std::uint64_t missing_id) {
   if (MediaSession* session = implementation_->find_media_session())
-    session->get_data_exchange().confirm_message(MemberId{sender_id}, message_id);
+    session->get_data_exchange().confirm_message(MemberId{sender_id}, message_id, missing_id);
 }
 
 std::optional<PeerStatus> ClientCore::find_peer_status(std::uint32_t member_id) const {

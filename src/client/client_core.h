@@ -180,7 +180,9 @@ class ClientCore {
   // refuse_repeated_data can be unconfirmed for those with a DataOrigin::id.
   void end_data_repetitions();
   // Confirms the sender's reliable messages up to `message_id`. See ClientOptions::confirms_data.
-  void confirm_data(std::uint32_t sender_id, std::uint64_t message_id);
+  // `missing_id` is the highest ReceivedData::missing_id that the endpoint has got from any core.
+  void confirm_data(std::uint32_t sender_id, std::uint64_t message_id,
+                    std::uint64_t missing_id = 0);
   // For a new core whose user has forgotten the ids that it received. What its predecessors
   // have not confirmed is then reported to the senders, instead of arriving twice.
   void refuse_repeated_data(bool refuses = true);

@@ -84,7 +84,8 @@ bool BrowserExchange::ignores_messages(uint32_t member_id, const Peer& peer) con
   if (!listed_members_ || core_.get_roster().version < browser_roster_version_) return false;
   const std::optional<auth::Grants> sender = core_.find_grants(core_.get_member_id().value_or(0));
   const std::optional<auth::Grants> receiver = core_.find_grants(member_id);
-  return (sender && !can_send_texts(*sender)) || (receiver && !receiver->can_subscribe);
+  return (sender && !can_send_texts(*sender)) ||
+         (receiver && (!receiver->can_subscribe || receiver->is_hidden));
 }
 
 void BrowserExchange::forward_messages(uint32_t member_id, Peer& peer,

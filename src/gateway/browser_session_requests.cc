@@ -310,8 +310,8 @@ void BrowserSession::handle_request(const HeartbeatRequest& request) {
 
 void BrowserSession::handle_request(const DataRequest& request) {
   require_state({State::kActive});
-  for (const auto& [member_id, id] : request.received_ids)
-    client_->core.confirm_data(member_id, id);
+  for (const auto& [sender_id, message_id, missing_id] : request.confirmations)
+    client_->core.confirm_data(sender_id, message_id, missing_id);
   for (const auto& [origin, payload, options, is_repeated] : request.messages) {
     if (options.is_reliable && !is_repeated) client_->core.end_data_repetitions();
     const ErrorCode error = client_->core.send_data(now_, as_bytes(payload), options, origin).error;

@@ -464,7 +464,7 @@ void CallMember::on_keyframe_request(uint8_t track_id) {
 }
 
 void CallMember::deliver_data(const client::ReceivedData& message) {
-  if (message.follows_gap) handler_.send_record(core_.export_state());
+  if (message.missing_id != 0) handler_.send_record(core_.export_state());
   if (message.is_reliable || !handler_.is_backlogged()) handler_.send_event(DataEvent{message});
 }
 

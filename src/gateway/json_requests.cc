@@ -197,9 +197,11 @@ DataRequest read_data(const json& message) {
     if (!absl::Base64Unescape(read_text(entry, "payload"), &data.payload))
       throw SignalingError("invalid_message", "expected a field \"payload\" in base64");
   }
-  for (const json& entry : get_list(message, "confirmations", kMaxMessagesPerDataRequest))
-    request.received_ids[read_integer<uint32_t>(entry, "member_id")] =
-        read_integer<uint64_t>(entry, "id");
+  for (const json& entry : get_list(message, "confirmations", kMaxMessagesPerDataRequest)) {
+    request.confirmations.push_back({read_integer<uint32_t>(entry, "member_id"),
+                                     read_integer<uint64_t>(entry, "id"),
+                                     read_integer<uint64_t>(entry, "missing_id", 0)});
+  }
   return request;
 }
 

@@ -229,6 +229,7 @@ json describe(const DataEvent& event) {
                  {"id", message.is_reliable ? message.message_id : 0},
                  {"topic", message.topic},
                  {"payload", absl::Base64Escape(std::string(as_text(message.payload)))}};
+  if (message.missing_id != 0) fields["missing_id"] = message.missing_id;
   if (message.sender_id == 0) fields["backend_id"] = fmt::format("{:x}", message.backend_id);
   return fields;
 }

@@ -141,10 +141,16 @@ struct OutgoingData {
   bool is_repeated = false;
 };
 
+// See ClientCore::confirm_data.
+struct DataConfirmation {
+  uint32_t sender_id = 0;
+  uint64_t message_id = 0;
+  uint64_t missing_id = 0;
+};
+
 struct DataRequest {
   std::vector<OutgoingData> messages;
-  // The newest reliable message that the browser has, by its sender's member id.
-  std::map<uint32_t, uint64_t> received_ids;
+  std::vector<DataConfirmation> confirmations;
 };
 
 // A RequestResultEvent answers it.

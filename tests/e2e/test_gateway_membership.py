@@ -418,6 +418,20 @@ def test_each_token_refresh_has_a_result_and_texts_end_with_the_grant(cluster: C
     wait_until(lambda: ann.read_message("receipts")["receipts"] == expected_receipts)
 
 
+def test_texts_for_a_member_that_was_hidden_do_not_count(cluster: Cluster) -> None:
+    bob_id = join_call(cluster, "bob", SECOND).read_message("joined")["member_id"]
+    ann = join_call(cluster, "ann")
+    for _ in range(16):
+        ann.send_state(bob_id, *["unconfirmed"] * 16)
+    for is_hidden in (True, False):
+        cluster.run_command("call", "update-member", "demo", "bob", f"--hidden={is_hidden}")
+        wait_until(lambda: bool(ann.read_message("participants")["participants"]) != is_hidden)
+    ann.send_state(bob_id, "next")
+    ann.send_message("state", version=7)
+    while (message := json.loads(ann.socket.recv())).get("version") != 7:
+        assert message["type"] != "error"
+
+
 def test_join_that_arrives_after_its_timeout_replaces_nobody(cluster: Cluster) -> None:
     token = cluster.create_token("demo", "ann")
     abandoned = Connection(cluster, FIRST, "heartbeat")

@@ -1,5 +1,5 @@
 import { checkText, LIMITS, ListcastError } from "./protocol.js";
-import type { BrowserMessage, DataResult, IncomingData, OutgoingData } from "./protocol.js";
+import type { BrowserMessage, DataConfirmation, DataResult, IncomingData, OutgoingData } from "./protocol.js";
 
 // A gateway accepts 100 messages per second, of any type, and counts one per 16 KiB.
 const MIN_SEND_INTERVAL_MS = 20;
@@ -73,7 +73,7 @@ export class DataMessages {
   private identities: string[] = [];
   private readonly backendIds = new Set<string>();
   // By the sender's member id.
-  private readonly receivedIds = new Map<number, number>();
+  private readonly confirmations = new Map<number, DataConfirmation>();
   private readonly unconfirmedSenders = new Set<number>();
   private timer?: number;
   // When the batches so far would have been sent without bursts.
@@ -130,9 +130,12 @@ export class DataMessages {
     const { member_id, identity, id, topic, payload, backend_id } = message;
     // A new member's message can overtake the roster, and the application may answer it.
     this.lastMemberId &&= Math.max(this.lastMemberId, member_id);
-    const previousId = this.receivedIds.get(member_id) ?? 0;
+    const previous = this.confirmations.get(member_id);
+    const previousId = previous?.id ?? 0;
     if (id !== 0) {
-      this.receivedIds.set(member_id, Math.max(id, previousId));
+      // The next gateway's record may precede the gap.
+      const missing_id = Math.max(message.missing_id ?? 0, previous?.missing_id ?? 0) || undefined;
+      this.confirmations.set(member_id, { member_id, id: Math.max(id, previousId), missing_id });
       this.unconfirmedSenders.add(member_id);
       this.sendBatch();
       if (id <= previousId || (backend_id && !this.addBackendId(backend_id))) return undefined;
@@ -175,10 +178,7 @@ export class DataMessages {
       length += messageLength;
       messages.push(message);
     }
-    const confirmations = [...this.unconfirmedSenders].map((member_id) => ({
-      member_id,
-      id: this.receivedIds.get(member_id) ?? 0,
-    }));
+    const confirmations = [...this.unconfirmedSenders].flatMap((id) => this.confirmations.get(id) ?? []);
     if (this.sendMessage({ type: "data", messages, confirmations })) {
       for (const { message } of this.unsent.splice(0, messages.length)) message.repeated = true;
       this.unconfirmedSenders.clear();

@@ -122,9 +122,13 @@ export interface OutgoingData {
 export interface IncomingData extends Pick<OutgoingData, "id" | "topic" | "payload"> {
   /** Of a message from the backend. Unlike `id`, it is the same at every gateway. */
   backend_id?: string;
+  /** After a gap: the highest id of this sender that the browser may lack. */
+  missing_id?: number;
   member_id: number;
   identity: string;
 }
+
+export type DataConfirmation = Pick<IncomingData, "member_id" | "id" | "missing_id">;
 
 export interface DataResult {
   id: number;
@@ -207,7 +211,7 @@ export type BrowserMessage =
       accepts_duplicates: boolean;
     }
   | ({ type: "state"; version: number; messages: OutgoingMessage[] } & DesiredState)
-  | { type: "data"; messages: OutgoingData[]; confirmations: { member_id: number; id: number }[] }
+  | { type: "data"; messages: OutgoingData[]; confirmations: DataConfirmation[] }
   | { type: "heartbeat"; quiet?: boolean }
   | { type: "answer_applied" | "join_confirmation" | "hand_over" };
 

@@ -53,3 +53,19 @@ test("lossy messages above the gateway's rate are dropped in the page", async ()
   const unitCount = lengths.reduce((sum, length) => sum + Math.max(1, length / 16_384), 0);
   ok(unitCount > 200 && unitCount < 400, `${unitCount} units in 5 s`);
 });
+
+test("a confirmation at the next gateway names what the page may lack", async () => {
+  const service = new FakeService(2);
+  await service.connectRoom();
+  for (const ids of [{ id: 7, missing_id: 6 }, { id: 5 }]) {
+    const fields = { member_id: 2, identity: "bob", topic: "", payload: "", ...ids };
+    service.getGateway(service.room.gateway).sendMessage({ type: "data", ...fields });
+    await service.clock.runFor(1000);
+    await service.moveRoom();
+  }
+  const confirmation = { member_id: 2, id: 7, missing_id: 6 };
+  deepEqual(
+    service.listMessages("data").flatMap(({ confirmations }) => confirmations),
+    [confirmation, confirmation],
+  );
+});

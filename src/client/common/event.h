@@ -56,9 +56,9 @@ struct ReceivedData : DataMessage {
   uint64_t backend_id = 0;
   // See DataOrigin.
   bool is_from_agent = false;
-  // The endpoint lacks an earlier message of the sender. It needs a new result of
-  // ClientCore::export_state before this one, or a successor could take that for a repetition.
-  bool follows_gap = false;
+  // Not 0 in the first message after a gap: the highest id that the endpoint may lack. It needs a
+  // new result of ClientCore::export_state first, or a successor could confirm a repetition of it.
+  uint64_t missing_id = 0;
 };
 
 // What a driver that numbers its endpoint's messages knows about one.

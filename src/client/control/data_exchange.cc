@@ -159,12 +159,13 @@ std::optional<Event> DataExchange::poll_event() {
   return message;
 }
 
-void DataExchange::confirm_message(MemberId sender, uint64_t message_id) {
+void DataExchange::confirm_message(MemberId sender, uint64_t message_id, uint64_t missing_id) {
+  const auto entry = channels_.find(sender);
+  if (entry != channels_.end()) inbox_.get_receiver(sender).refuse_messages(missing_id);
   for (const uint64_t id : inbox_.confirm_messages(sender, message_id)) {
     confirmed_backend_ids_.push_back(id);
     next_deadline_ = {};
   }
-  const auto entry = channels_.find(sender);
   if (entry != channels_.end() && !std::exchange(entry->second.needs_acknowledgement, true))
     next_deadline_ = {};
 }

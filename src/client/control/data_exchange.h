@@ -35,7 +35,7 @@ class DataExchange {
   bool has_events() const { return !results_.empty() || inbox_.has_message(); }
   // Returns the next ReceivedData or DataResult.
   std::optional<Event> poll_event();
-  void confirm_message(MemberId sender, uint64_t message_id);
+  void confirm_message(MemberId sender, uint64_t message_id, uint64_t missing_id = 0);
   // See ClientCore::get_data_progress_time.
   TimePoint get_progress_time(uint64_t message_id) const;
   // See DataReceiver.

@@ -310,7 +310,8 @@ ReceivedData DataReceiver::take_message(bool is_reliable) {
   messages_.at(is_reliable).pop_front();
   if (!is_reliable) return message;
   queued_fragment_count_ -= count_fragments(message);
-  message.follows_gap = std::exchange(reported_missing_id_, missing_id_) != missing_id_;
+  if (std::exchange(reported_missing_id_, missing_id_) != missing_id_)
+    message.missing_id = missing_id_;
   return message;
 }
 

@@ -130,6 +130,8 @@ class DataReceiver {
   ReceivedData take_message(bool is_reliable = true);
   // The endpoint has the reliable messages up to `message_id`, which take_message has returned.
   void confirm_message(uint64_t message_id);
+  // The endpoint may lack the messages up to `message_id`.
+  void refuse_messages(uint64_t message_id);
   // Refuses the messages that take_message has yet to return.
   void discard_messages();
   proto::DataAcknowledgement make_acknowledgement(uint64_t epoch) const;
@@ -145,7 +147,6 @@ class DataReceiver {
   };
 
   void add_reliable_message(const std::string& content, bool refuses_repetitions);
-  void refuse_messages(uint64_t message_id);
   void advance_confirmed_end();
 
   // Those from received_end_ on that have arrived early.

@@ -300,6 +300,18 @@ TEST_P(DataTest, RepetitionIsUnconfirmedForARecipientThatHasJoinedAfterIt) {
   EXPECT_THAT(resumed.data_results.at(0).unconfirmed_recipients, ElementsAre("member 1"));
 }
 
+// A handover's state can precede the gap, while the browser still gets the message after it.
+TEST_P(DataTest, EndpointRefusesARepetitionThatItsStateDoesNotName) {
+  confirms_data_ = true;
+  start_members(2);
+  for (const uint64_t id : {1, 2}) participants_[0].core.send_data(now(), Bytes(1), {}, {id});
+  run_for(1s);
+  participants_[1].core.confirm_data(participants_[0].member_id, 2, /*missing_id=*/1);
+  run_for(1s);
+  EXPECT_THAT(participants_[0].data_results.at(0).unconfirmed_recipients, ElementsAre("member 1"));
+  EXPECT_THAT(participants_[0].data_results.at(1).unconfirmed_recipients, IsEmpty());
+}
+
 TEST_P(DataTest, SlowEndpointSlowsItsSendersAndLosesNothing) {
   constexpr size_t kSenderCount = 10;
   confirms_data_ = true;
