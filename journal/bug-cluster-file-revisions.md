@@ -50,4 +50,6 @@ edits if a registration came first.
 
 ## Still open
 
-After a restore of a backup that lacks revisions, relays that have a later one stay stale until the operator installs their file on a directory node.
+A restore asks up to 32 relays for a later file than the backup's. If it reaches none, they stay stale until the operator installs their file on a directory node.
+Letting relays offer it later was rejected: that would undo what was saved since the restore.
+A registered node does not find directory nodes that have all moved until it restarts with their URLs.

@@ -64,11 +64,19 @@ void update_cluster_file(directory::Backup& source, const directory::Backup& dis
   std::optional<fleet::StoredState> state;
   keep_later_state(state, store.read_state());
   keep_later_state(state, disk_store.read_state());
+  const auto keep_later_file = [&](const std::optional<cluster::VersionedConfig>& other) {
+    const fleet::StoredState other_state{other.value_or(cluster::VersionedConfig{}),
+                                         state ? state->records : fleet::NodeRecords{}};
+    keep_later_state(state, other ? &other_state : nullptr);
+  };
+  keep_later_file(fleet::fetch_stored_config(running, keys));
+  // Nodes and clients take no earlier revision than their own.
+  keep_later_file(fleet::fetch_followed_config(running, keys));
+  if (state && state->file.config.relays != running.relays)
+    keep_later_file(fleet::fetch_followed_config(state->file.config, keys));
   if (!state) return;
 
   cluster::VersionedConfig& file = state->file;
-  const auto followed = fleet::fetch_stored_config(running, keys);
-  if (followed && followed->config.revision > file.config.revision) file = *followed;
   if (!operator_file.base.digest.empty() && operator_file.base.revision > file.config.revision)
     file.config = running;
   const ClusterConfig latest = file.config;

@@ -7,7 +7,7 @@
 
 namespace listcast::cli {
 
-// Replaces the cluster file in `source` with the latest that it, `disks`, the directory nodes or
+// Replaces the cluster file in `source` with the latest that it, `disks`, the running nodes or
 // the operator have. That gets the directory nodes, settings and keys of `operator_file`, on which
 // the nodes run. Does nothing unless `disks` has the file's shard, which is then stopped.
 void update_cluster_file(directory::Backup& source, const directory::Backup& disks,

@@ -23,6 +23,8 @@ using cluster::VersionedConfig;
 
 // Above the longest round trip between sites. A stopping node waits for its last poll.
 constexpr std::chrono::milliseconds kPollTimeout = 700ms;
+// Relays follow within a second, so a few that run have the latest file.
+constexpr size_t kMaxAskedRelayCount = 32;
 constexpr Duration kRepeatInterval = 200ms;
 // Two batches that each wait for a missing majority.
 constexpr Duration kDecisionTimeout = 12s;
@@ -159,6 +161,25 @@ std::optional<VersionedConfig> fetch_stored_config(const ClusterConfig& current,
   const NodeRevision latest = fetch_revisions(list_config_nodes(current)).front();
   if (latest.report.version.revision == 0) return std::nullopt;
   return fetch_config(latest.node, &current, keys).file;
+}
+
+std::optional<VersionedConfig> fetch_followed_config(const ClusterConfig& config,
+                                                     const ClusterKeys& keys) {
+  std::vector<std::optional<VersionedConfig>> files(
+      std::min(config.relays.size(), kMaxAskedRelayCount));
+  admin::visit_concurrently(files.size(), [&](size_t index) {
+    const cluster::RelayNode& relay = config.relays[index * config.relays.size() / files.size()];
+    try {
+      const admin::HttpResponse response =
+          send_request(relay.admin_address.advertised, keys.admin, {Method::kGet, kConfigPath});
+      VersionedConfig file = open_signed_config(response.body, /*current=*/nullptr, keys).file;
+      if (file.config.name == config.name) files[index] = std::move(file);
+    } catch (const std::runtime_error&) {
+      files[index].reset();
+    }
+  });
+  return *std::ranges::max_element(
+      files, {}, [](const auto& file) { return file ? file->config.revision : 0; });
 }
 
 VersionedConfig submit_registration(const ClusterConfig& current, const ClusterKeys& keys,

@@ -34,6 +34,10 @@ ServedConfig fetch_config(const SocketAddress& node, const cluster::ClusterConfi
 std::optional<cluster::VersionedConfig> fetch_stored_config(const cluster::ClusterConfig& current,
                                                             const cluster::ClusterKeys& keys);
 
+// Returns the latest stored file that some relays of `config` follow, or nothing.
+std::optional<cluster::VersionedConfig> fetch_followed_config(const cluster::ClusterConfig& config,
+                                                              const cluster::ClusterKeys& keys);
+
 // Is asked before each request, and returns the time at which the sender gives up.
 using DeadlineSource = std::function<TimePoint()>;
 

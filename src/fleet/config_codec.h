@@ -24,7 +24,7 @@ cluster::VersionedConfig decompress_config(std::string_view bytes);
 // Returns a digest in hexadecimal.
 std::string hash_bytes(std::string_view bytes);
 
-// `keys` are a directory node's.
+// Signs with each directory key and admin token of `keys`.
 std::string sign_config(const ServedConfig& served, const cluster::ClusterKeys& keys);
 
 // Requires a signature by a directory key of `current`. If that is null, it requires one with the

@@ -88,7 +88,10 @@ void apply_registration(StoredState& state, const Registration& registration,
   const auto& former_relays = state.records.former_relays;
   const auto former =
       std::ranges::find(former_relays, hash_node(registration), &FormerRelay::first);
-  if (former == former_relays.end()) return;
+  // A restore can bring a later file than the records.
+  if (former == former_relays.end() ||
+      std::ranges::count(previous.relays, former->second, &RelayNode::id) > 0)
+    return;
   config.relays.back().id = former->second;
 }
 

@@ -8,6 +8,7 @@
 #include "admin/relay_ping.h"
 #include "base/token_bucket.h"
 #include "cluster/reload.h"
+#include "fleet/config_protocol.h"
 #include "io/clock.h"
 #include "node/relay_metrics.h"
 #include "telemetry/published_verdict.h"
@@ -232,6 +233,7 @@ class RelayApi {
 std::unique_ptr<admin::AdminServer> start_relay_api(const SocketAddress& address,
                                                     std::vector<std::string> tokens,
                                                     RelayAccess access) {
+  const auto sign_followed_config = access.sign_followed_config;
   const auto api = std::make_shared<RelayApi>(std::move(access));
   auto server = std::make_unique<admin::AdminServer>(admin::AdminServerOptions{
       .host = address.get_host(),
@@ -250,6 +252,10 @@ std::unique_ptr<admin::AdminServer> start_relay_api(const SocketAddress& address
   add_route(admin::Method::kGet, "/v1/traces", &RelayApi::list_traces);
   add_route(admin::Method::kPost, "/v1/drain", &RelayApi::start_drain);
   server->add_route(admin::Method::kPost, admin::kPingPath, admin::answer_ping_request);
+  server->add_route(admin::Method::kGet, fleet::kConfigPath, [=](const HttpRequest&) {
+    return admin::HttpResponse{.body = sign_followed_config(),
+                               .content_type = "application/octet-stream"};
+  });
   server->start();
   return server;
 }

@@ -52,6 +52,8 @@ struct RelayAccess {
   std::function<std::vector<telemetry::AttachmentState>(CallId)> list_attachments = [](CallId) {
     return std::vector<telemetry::AttachmentState>();
   };
+  // Returns the stored cluster file that the relay follows, signed, or nothing.
+  std::function<std::string()> sign_followed_config = [] { return std::string(); };
 };
 
 // Starts the relay's HTTP API (docs/monitoring-api.md). Destroy it before the threads stop.

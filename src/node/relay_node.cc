@@ -8,6 +8,7 @@
 #include "cluster/key_roles.h"
 #include "cluster/keys_file.h"
 #include "cluster/reload.h"
+#include "fleet/config_codec.h"
 #include "io/clock.h"
 #include "io/event_loop.h"
 #include "io/signal_reader.h"
@@ -67,7 +68,8 @@ class RelayNode {
                               const std::lock_guard lock(config_mutex_);
                               return former_relays_;
                             },
-                            [this](CallId call) { return list_attachments(call); }});
+                            [this](CallId call) { return list_attachments(call); },
+                            [this] { return sign_followed_config(); }});
     loop_.add_reader(signals_.get_descriptor(), [this] { handle_signal(); });
     spdlog::info("relay {} (id {}) serves clients on {}", node.name, to_integer(node.id),
                  node.client_address.get_listen_address().to_string());
@@ -101,6 +103,14 @@ class RelayNode {
                         std::back_inserter(attachments));
     });
     return attachments;
+  }
+
+  std::string sign_followed_config() {
+    const cluster::FilePointer file = options_.config_source->get_state().files.followed;
+    std::unique_lock lock(config_mutex_);
+    const cluster::ClusterKeys keys{.admin = config_.keys.admin};
+    lock.unlock();
+    return file ? fleet::sign_config({*file}, keys) : "";
   }
 
   void handle_signal() {

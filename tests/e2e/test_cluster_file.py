@@ -111,6 +111,18 @@ def test_restore_onto_new_machines_keeps_their_addresses(cluster):
     cluster.check_join()
 
 
+def test_restore_keeps_the_registrations_since_the_backup(cluster):
+    cluster.register_relays("first")
+    backup = cluster.directory / "backup"
+    cluster.run_command("directory", "backup", backup)
+    cluster.register_relays("second", "third")
+    wait_for_running_nodes(cluster)
+    cluster.erase_disks(*DIRECTORIES)
+    cluster.start_nodes(*DIRECTORIES)
+    cluster.run_command("directory", "restore", backup, cwd=cluster.directory)
+    wait_for_running_nodes(cluster)
+
+
 def test_apply_beside_a_node_without_a_majority_keeps_saved_changes(cluster):
     other_file = cluster.directory / "other.toml"
     for suffix in ("", ".applied"):
