@@ -14,5 +14,6 @@ That alone still offered 3.7 times the link's rate: each timeout repeated a full
 The script's 900 kB arrive in 23.8 s, of which the payload needs 18.0. A lost long fragment costs one more round trip, and a new flow starts with 9.6 kB per round trip.
 
 Just above the rate limit, lossy messages expired after their first fragments had used the rate. A message that has started is now completed: 97 of 100 arrive instead of 27.
+On a slower uplink none arrived, at five times its rate. Nobody acknowledges them, so their rate now follows the delay and the loss that the relay reports. Direct paths have no such limit.
 
-Tests: `RelayFailureStopsACallWithoutMediaForLessThanASecond`, `SourceJoinWithoutDirectoryAdmitsMessages`, `ReliableMessagesFollowASlowUplink` and `LossyMessagesAboveTheRateLimitMostlyArrive`.
+Tests: `RelayFailureStopsACallWithoutMediaForLessThanASecond`, `SourceJoinWithoutDirectoryAdmitsMessages`, `ReliableMessagesFollowASlowUplink`, `LossyMessagesFollowASlowUplink` and `LossyMessagesAboveTheRateLimitMostlyArrive`.

@@ -230,8 +230,9 @@ void DataExchange::handle_timeout(TimePoint now) {
     TokenBucket& budget = get_scheduler(peer).byte_budget;
     const TimePoint budget_time =
         budget.get_tokens(now) > 0 ? now : budget.get_available_time(kDataFragmentBytes);
-    next_deadline_ = std::min(
-        next_deadline_, std::max(channel.sender.get_next_deadline(has_room(peer)), budget_time));
+    next_deadline_ =
+        std::min(next_deadline_,
+                 std::max(channel.sender.get_next_deadline(get_allowance(peer)), budget_time));
   }
 }
 
@@ -290,19 +291,25 @@ size_t DataExchange::get_transit_size() const {
   return size;
 }
 
-bool DataExchange::has_room(const Peer& peer) const {
-  return peer.local_member != nullptr || get_transit_size() < window_.get_size();
+DataAllowance DataExchange::get_allowance(const Peer& peer) const {
+  if (peer.local_member != nullptr) return {};
+  return {get_transit_size() < window_.get_size(), lossy_limit_.get_available_time()};
 }
 
 bool DataExchange::send_fragment(TimePoint now, const Peer& peer, Channel& channel) {
   // Until then, either end may still be attaching.
   if (!peer.channel.has_peer_state()) return false;
   std::optional<proto::DataFrame> frame = channel.sender.poll_frame(
-      now, peer.channel.get_round_trip_time() + 2 * window_.get_queue_delay(), has_room(peer));
+      now, peer.channel.get_round_trip_time() + 2 * window_.get_queue_delay(), get_allowance(peer));
   if (!frame) return false;
   if (frame->has_lossy()) frame->mutable_lossy()->set_receiver_epoch(peer.channel.get_peer_epoch());
   const size_t size = transmit_frame(now, peer, *frame, frame->reliable().is_repeated());
   get_scheduler(peer).byte_budget.consume(now, std::max(size + kPacketOverhead, kMinFragmentCost));
+  if (frame->has_lossy() && peer.local_member == nullptr) {
+    const link::Session* session = attachments_.get_primary_session();
+    lossy_limit_.add_fragment(now, size + kPacketOverhead,
+                              session != nullptr ? &session->get_statistics() : nullptr);
+  }
   return true;
 }
 

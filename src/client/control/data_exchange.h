@@ -87,7 +87,7 @@ class DataExchange {
   // `unconfirmed_peer` is null if the recipient has confirmed them.
   void complete_messages(const std::vector<uint64_t>& ids, const Peer* unconfirmed_peer);
   size_t get_transit_size() const;
-  bool has_room(const Peer& peer) const;
+  DataAllowance get_allowance(const Peer& peer) const;
   bool send_fragment(TimePoint now, const Peer& peer, Channel& channel);
   // Returns the size of the frame.
   size_t transmit_frame(TimePoint now, const Peer& peer, const proto::DataFrame& frame,
@@ -114,6 +114,7 @@ class DataExchange {
   std::vector<uint64_t> confirmed_backend_ids_;
   // For the peers of the first scheduler.
   DataCongestionWindow window_;
+  LossyDataLimit lossy_limit_;
   // The first rate is half of a relay's limit for control messages. The second is for the members
   // of the same gateway, and only limits its CPU time.
   std::array<Scheduler, 2> schedulers_{{{{/*tokens_per_second=*/250'000, /*capacity=*/32'000}},

@@ -162,18 +162,21 @@ bool DataSender::has_new_fragment() const {
   return get_next_number() < get_window_end() && (attempt_count_ == 0 || sent_fragments_.empty());
 }
 
-TimePoint DataSender::get_next_deadline(bool has_room) const {
-  if (!lossy_messages_.empty() || (has_room && has_new_fragment())) return {};
+TimePoint DataSender::get_next_deadline(const DataAllowance& allowance) const {
+  if (allowance.has_room && has_new_fragment()) return {};
+  const TimePoint lossy_time = lossy_messages_.empty() ? kNever : allowance.lossy_time;
   const bool awaits_room = has_new_fragment() && sent_fragments_.empty();
-  if (reliable_messages_.empty() || awaits_room) return kNever;
-  return activity_time_ + retransmission_timeout_;
+  if (reliable_messages_.empty() || awaits_room) return lossy_time;
+  return std::min(lossy_time, activity_time_ + retransmission_timeout_);
 }
 
 std::optional<proto::DataFrame> DataSender::poll_frame(TimePoint now, Duration round_trip_time,
-                                                       bool has_room) {
+                                                       const DataAllowance& allowance) {
+  if (now < allowance.lossy_time)
+    return poll_reliable_frame(now, round_trip_time, allowance.has_room);
   is_lossy_turn_ = !is_lossy_turn_;
   std::optional<proto::DataFrame> frame = is_lossy_turn_ ? poll_lossy_frame(now) : std::nullopt;
-  if (!frame) frame = poll_reliable_frame(now, round_trip_time, has_room);
+  if (!frame) frame = poll_reliable_frame(now, round_trip_time, allowance.has_room);
   return frame ? frame : poll_lossy_frame(now);
 }
 

@@ -28,6 +28,14 @@ struct OutgoingData {
   std::string content;
 };
 
+// What the sender's uplink admits.
+struct DataAllowance {
+  // For a further reliable fragment.
+  bool has_room = true;
+  // Of the next lossy fragment.
+  TimePoint lossy_time;
+};
+
 class DataSender {
  public:
   struct Progress {
@@ -49,12 +57,11 @@ class DataSender {
   uint64_t get_receiver_epoch() const { return receiver_epoch_; }
   // Ends the current timeout, and the backoff.
   void restart_retransmission();
-  // Returns the next fragment. Reliable and lossy ones alternate. `has_room` is whether the
-  // congestion window admits a further reliable one.
+  // Returns the next fragment. Reliable and lossy ones alternate.
   std::optional<proto::DataFrame> poll_frame(TimePoint now, Duration round_trip_time,
-                                             bool has_room = true);
+                                             const DataAllowance& allowance = {});
   // Of poll_frame. A value in the past means that a frame is ready.
-  TimePoint get_next_deadline(bool has_room = true) const;
+  TimePoint get_next_deadline(const DataAllowance& allowance = {}) const;
   // Since when the receiver has made no progress, or kNever if it owes none.
   TimePoint get_silence_start() const { return silence_start_; }
   // When the receiver has been silent on the current messages for kDataConfirmationTimeout.

@@ -391,6 +391,22 @@ TEST_P(DataTest, ReliableMessagesFollowASlowUplink) {
   EXPECT_LT(uplink.find_peak_load(start_time), 1.5);
 }
 
+TEST_P(DataTest, LossyMessagesFollowASlowUplink) {
+  start_members(2);
+  LinkDirection& uplink = participants_[0].uplink;
+  uplink.bits_per_second = 400e3;
+  uplink.queue_limit = GetParam() % 2 == 0 ? 2s : 50ms;
+  const TimePoint start_time = now();
+  for (int index = 0; index < 1000; ++index) {
+    if (index == 500) participants_[1].data_messages.clear();
+    send_text(participants_[0], std::string(4000, 'x'), {.is_reliable = false});
+    run_for(20ms);
+  }
+  EXPECT_LT(uplink.find_peak_load(start_time + 5s), 1.5);
+  // The link has room for 125.
+  EXPECT_GT(participants_[1].data_messages.size(), 70);
+}
+
 TEST_P(DataTest, LossyMessagesAboveTheRateLimitMostlyArrive) {
   start_members(4);
   for (int index = 0; index < 400; ++index) {

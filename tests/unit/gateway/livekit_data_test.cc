@@ -3,6 +3,7 @@
 
 #include "gateway/livekit/data_bridge.h"
 #include "livekit/identifiers.h"
+#include "tests/support/known_issue.h"
 #include "tests/unit/client/call_fixture.h"
 
 namespace listcast::gateway {
@@ -233,6 +234,18 @@ TEST_P(LiveKitDataTest, NextGatewayRepeatsNoTextAndNoMessageOfTheBackend) {
     run_steps(10ms);
     EXPECT_THAT(received_packets_, SizeIs(2));
   }
+}
+
+// A client that has rebuilt its connection, or an older SDK, names nothing in a SyncState.
+TEST_P(LiveKitDataTest, KnownIssueTextIsRepeatedForAClientThatRemembersNoNumbers) {
+  for (const bool is_resumed : {false, true}) {
+    start_bridge(
+        {.state = saved_state_, .is_resumed = is_resumed, .confirm_text = [](auto, auto) {}});
+    bridge_.value().deliver_text(now(), {}, {2, "member 1", 7, "text"});
+    run_steps(10ms);
+    ASSERT_THAT(received_packets_, ::testing::Not(IsEmpty()));
+  }
+  testing::expect_known_issue([&] { EXPECT_THAT(received_packets_, SizeIs(1)); });
 }
 
 TEST_P(LiveKitDataTest, OnlyAnAgentTranscribesAndNobodyUpdatesTheSpeakers) {
