@@ -228,6 +228,7 @@ TokenClaims read_claims(const nlohmann::json& payload) {
   TokenClaims claims =
       is_livekit_payload(payload) ? read_livekit_claims(payload) : read_listcast_claims(payload);
   claims.identity = read_name(payload, "sub");
+  claims.has_livekit_format = is_livekit_payload(payload);
   read_times(payload, claims);
   return claims;
 }

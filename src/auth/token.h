@@ -37,8 +37,10 @@ struct TokenClaims {
   std::optional<WallTime> issue_time;
   // The member's profile at its join.
   Profile profile;
-  // The token may have been issued this much after `issue_time`. create_token ignores it.
+  // The token may have been issued this much after `issue_time`. create_token ignores this field
+  // and the next.
   Duration issue_time_error{};
+  bool has_livekit_format = false;
   // A LiveKit agent may transcribe other members. create_token ignores it.
   bool is_agent = false;
 };

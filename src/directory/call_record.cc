@@ -4,6 +4,7 @@
 
 #include "base/assert.h"
 #include "directory/call_events.h"
+#include "directory/kick_ledger.h"
 #include "directory/moderation.h"
 #include "directory/profile_decisions.h"
 #include "membership/protocol.h"
@@ -148,6 +149,16 @@ OperationResult CallRecord::dispatch_operation(const Operation& operation) {
     case Kind::kEraseRevocations:
       begin_change();
       erase_archived_revocations(value_, operation.revocations, version_);
+      break;
+    case Kind::kAppendToLedger:
+      if (has_ledger_hash(get_value(), operation.blob)) break;
+      if (!has_ledger_space(get_value())) return {Status::kRefused, RefusalReason::kTooLarge};
+      begin_change();
+      value_.mutable_blob()->append(operation.blob);
+      break;
+    case Kind::kMarkRevocations:
+      begin_change();
+      mark_revocations(value_, operation.revocations, clock_);
       break;
     case Kind::kReplaceBlob:
       if (get_value().blob() != operation.expected_blob) break;
@@ -318,8 +329,11 @@ OperationResult CallRecord::kick_non_member(const Operation& operation) {
 
 void CallRecord::start_call() {
   // Former members may not see the new instance's roster.
-  for (proto::Departure& departure : *value_.mutable_departures())
+  for (proto::Departure& departure : *value_.mutable_departures()) {
+    if (departure.has_removed_member() && !departure.is_of_ended_call())
+      departure.mutable_removed_member()->set_ended_call_id(value_.call_id());
     departure.set_is_of_ended_call(true);
+  }
   value_.set_call_id(random_());
   value_.set_last_member_id(0);
   value_.set_last_event_sequence(0);

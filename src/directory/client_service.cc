@@ -296,6 +296,8 @@ std::optional<ClientService::Refusal> ClientService::read_token(const Request& r
   operation.member.profile = claims->profile;
   operation.token = get_token_times(*claims);
   operation.issue_time_error = claims->issue_time_error;
+  // LiveKit's SDKs that write no issue time could otherwise never admit a kicked identity again.
+  operation.needs_ledger = !claims->issue_time && !claims->has_livekit_format;
   operation.token_hash = static_cast<uint32_t>(hash_identity(request.token()));
   operation.token_key =
       compute_key_fingerprint(as_bytes(context_.options.keys.token[token.key_index].secret));

@@ -34,6 +34,10 @@ struct Operation {
     kStoreRevocations,
     // Erases the `revocations` from a call, because archive registers have them.
     kEraseRevocations,
+    // Adds the hash `blob` to a register of the ledger.
+    kAppendToLedger,
+    // The ledger has the `revocations`.
+    kMarkRevocations,
     // Fills an overflow register with the `events` of another value.
     kStoreEvents,
     // Erases the events up to `event_version`.
@@ -60,6 +64,8 @@ struct Operation {
   proto::TokenTimes token;
   // See auth::TokenClaims.
   Duration issue_time_error{};
+  // Whether the ledger revokes the token if it has a kick of its identity.
+  bool needs_ledger = false;
   // See MemberSecret.
   uint32_t token_key = 0;
   uint32_t token_hash = 0;

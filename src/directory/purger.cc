@@ -14,12 +14,13 @@ constexpr size_t kMaxRewritesPerStep = 64;
 }  // namespace
 
 Purger::Purger(NodeContext& context, RegisterStore& store, PeerNetwork& network, Acceptor& acceptor,
-               Proposer& proposer)
+               Proposer& proposer, RevocationArchive& archive)
     : context_(context),
       store_(store),
       network_(network),
       acceptor_(acceptor),
-      proposer_(proposer) {
+      proposer_(proposer),
+      archive_(archive) {
   const Duration interval = context.options.purge_interval;
   for (Shard& shard : context.shards) {
     timers_.schedule(context.now + context.random.draw_duration(interval, 2 * interval), &shard);
@@ -57,6 +58,7 @@ void Purger::check_shard(Shard& shard) {
   const Duration interval = context_.options.purge_interval;
   auto sweep = sweeps_.find(shard.index);
   if (sweep == sweeps_.end() && network_.has_majority(shard)) {
+    archive_.update_ledger(shard);
     // For the replicas that missed it.
     if (shard.purge_floor != 0) announce_purge_floor(shard, shard.purge_floor);
     if (const uint64_t purge_floor = select_purge_floor(shard); purge_floor != 0) {

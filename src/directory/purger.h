@@ -3,7 +3,7 @@
 #include <map>
 
 #include "directory/acceptor.h"
-#include "directory/proposer.h"
+#include "directory/revocation_archive.h"
 
 namespace listcast::directory {
 
@@ -13,7 +13,7 @@ namespace listcast::directory {
 class Purger {
  public:
   Purger(NodeContext& context, RegisterStore& store, PeerNetwork& network, Acceptor& acceptor,
-         Proposer& proposer);
+         Proposer& proposer, RevocationArchive& archive);
 
   void handle_sweep_request(NodeIndex sender, Shard& shard, const proto::VoteRequest& request);
   void handle_sweep_vote(size_t sender_slot, Shard& shard, const proto::Vote& vote);
@@ -42,6 +42,7 @@ class Purger {
   PeerNetwork& network_;
   Acceptor& acceptor_;
   Proposer& proposer_;
+  RevocationArchive& archive_;
 
   std::map<uint32_t, Sweep> sweeps_;
   TimerQueue<Shard*> timers_;

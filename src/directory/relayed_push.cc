@@ -24,16 +24,19 @@ void RelayedPush::push_commit(const Commit& commit,
   const auto roster =
       membership::decode_roster(commit.value->roster()).value_or(membership::Roster{});
   MembersByRelay listed_members;
-  MembersByRelay removed_members;
+  std::map<CallId, MembersByRelay> removed_members;
   size_t informed_count = roster.members.size();
   for (const proto::MemberSecret* secret : members) {
     const MemberId id{secret->member_id()};
-    if (const membership::Member* member = roster.find_member(id)) {
+    const CallId call =
+        secret->ended_call_id() != 0 ? CallId{secret->ended_call_id()} : roster.call_id;
+    if (const membership::Member* member =
+            call == roster.call_id ? roster.find_member(id) : nullptr) {
       --informed_count;
       for (const RelayId relay : member->locators.relays) listed_members[relay].push_back(id);
     } else {
       for (const uint32_t relay : secret->relays())
-        removed_members[static_cast<RelayId>(relay)].push_back(id);
+        removed_members[call][static_cast<RelayId>(relay)].push_back(id);
     }
   }
   membership::proto::Response response;
@@ -42,7 +45,8 @@ void RelayedPush::push_commit(const Commit& commit,
   if (removed_members.empty()) return;
   response.set_removal_proof(membership::make_removal_proof(as_bytes(response.signed_roster())));
   response.clear_signed_roster();
-  send_notices(roster.call_id, removed_members, response, informed_count > 0);
+  for (const auto& [call, receivers] : removed_members)
+    send_notices(call, receivers, response, informed_count > 0);
 }
 
 void RelayedPush::send_notices(CallId call, const MembersByRelay& receivers,

@@ -49,7 +49,7 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
         learner_(context_, store_, network_, *this),
         proposer_(context_, store_, network_, learner_),
         archive_(context_, proposer_),
-        purger_(context_, store_, network_, acceptor_, proposer_),
+        purger_(context_, store_, network_, acceptor_, proposer_, archive_),
         outbox_(context_, network_, proposer_),
         empty_calls_(context_, proposer_),
         expiry_(context_, network_, proposer_, presence_, environment.client_sink,

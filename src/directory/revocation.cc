@@ -36,7 +36,8 @@ int64_t get_revocation_duration_ms(const RevocationClock& clock) {
 
 bool has_expired(const proto::Revocation& revocation, Duration elapsed,
                  const RevocationClock& clock) {
-  return std::cmp_greater_equal(revocation.age_ms() + elapsed / 1ms,
+  return revocation.is_in_ledger() &&
+         std::cmp_greater_equal(revocation.age_ms() + elapsed / 1ms,
                                 get_revocation_duration_ms(clock)) &&
          revocation.end_ms() <= to_unix_milliseconds(clock.now);
 }
@@ -124,7 +125,7 @@ bool is_token_revoked(const proto::CallValue& value, std::span<const proto::Revo
                       std::string_view identity, const proto::TokenTimes& token,
                       int64_t min_issue_time_ms, const RevocationClock& clock) {
   if (precedes_restore(token, min_issue_time_ms, clock)) return true;
-  if (value.revocations().empty()) return false;
+  if (value.revocations().empty() && archived.empty()) return false;
   const uint64_t identity_hash = hash_identity(identity);
   const auto applies = [&](const proto::Revocation& revocation) {
     return revokes_token(revocation, identity_hash, token);
@@ -165,6 +166,20 @@ void erase_archived_revocations(proto::CallValue& value,
     }
   }
   *value.mutable_revocations() = std::move(remaining);
+}
+
+void mark_revocations(proto::CallValue& value, const std::vector<proto::Revocation>& recorded,
+                      const RevocationClock& clock) {
+  // A join that has read the ledger before the kick was there must still meet the revocation. It
+  // takes far less than kClockLeeway.
+  const uint64_t max_age_ms = clock.max_token_lifetime / 1ms;
+  for (proto::Revocation& revocation : *value.mutable_revocations()) {
+    if (std::ranges::count(recorded, revocation.identity_hash(),
+                           &proto::Revocation::identity_hash) == 0)
+      continue;
+    revocation.set_is_in_ledger(true);
+    revocation.set_age_ms(std::min(revocation.age_ms(), max_age_ms));
+  }
 }
 
 void age_revocations(proto::CallValue& value, Duration elapsed) {

@@ -33,8 +33,8 @@ bool has_revocation_space(const proto::CallValue& value, uint64_t identity_hash)
 void revoke_tokens(proto::CallValue& value, uint64_t identity_hash,
                    const proto::TokenTimes& presented, const RevocationClock& clock);
 void add_revocation(proto::CallValue& value, const proto::Revocation& revocation);
-// Every use of a token asks this. `archived` is the content of the identity's archive register, if
-// find_archive_version requires it. See Shard for `min_issue_time_ms`.
+// Every use of a token asks this. `archived` is what the identity's archive register and the ledger
+// hold, if the token needs them. See Shard for `min_issue_time_ms`.
 bool is_token_revoked(const proto::CallValue& value, std::span<const proto::Revocation> archived,
                       std::string_view identity, const proto::TokenTimes& token,
                       int64_t min_issue_time_ms, const RevocationClock& clock);
@@ -45,6 +45,9 @@ std::vector<proto::Revocation> select_archived_revocations(const proto::CallValu
 // Erases those of `archived` that no later kick has extended.
 void erase_archived_revocations(proto::CallValue& value,
                                 const std::vector<proto::Revocation>& archived, uint64_t version);
+// Sets `is_in_ledger` in the revocations of the identities of `recorded`.
+void mark_revocations(proto::CallValue& value, const std::vector<proto::Revocation>& recorded,
+                      const RevocationClock& clock);
 // Adds `elapsed` to the ages in `value`.
 void age_revocations(proto::CallValue& value, Duration elapsed);
 // A revocation expires once both its age and the wall clock show that its tokens have, so a step of

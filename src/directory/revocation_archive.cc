@@ -2,6 +2,7 @@
 
 #include "directory/call_events.h"
 #include "directory/commit_receipts.h"
+#include "directory/kick_ledger.h"
 #include "directory/revocation.h"
 
 namespace listcast::directory {
@@ -12,6 +13,8 @@ using Status = OperationResult::Status;
 
 // With the proposer's own timeout, a kick has its result within 5 s.
 constexpr Duration kKickRetryPeriod = 500ms;
+// Per call of update_ledger.
+constexpr size_t kMaxLedgerUpdateCount = 1024;
 
 }  // namespace
 
@@ -21,6 +24,9 @@ void RevocationArchive::submit_operation(Shard& shard, const std::string& call_n
     return submit_kick(shard, call_name, operation, std::move(handle_result),
                        context_.now + kKickRetryPeriod);
   }
+  if (std::exchange(operation.needs_ledger, false))
+    return submit_after_ledger_read(shard, call_name, std::move(operation),
+                                    std::move(handle_result));
   const Register* entry = operation.presents_token() ? shard.find_register(call_name) : nullptr;
   if (entry != nullptr && entry->value)
     operation.archive_version = find_archive_version(*entry->value, operation.token);
@@ -36,9 +42,49 @@ void RevocationArchive::submit_operation(Shard& shard, const std::string& call_n
        callback = std::move(handle_result)](const OperationResult& result) mutable {
         if (result.status != Status::kSaved) return callback({Status::kRefused, result.reason});
         const auto& revocations = result.commit->value->revocations();
-        operation.revocations.assign(revocations.begin(), revocations.end());
+        operation.revocations.insert(operation.revocations.end(), revocations.begin(),
+                                     revocations.end());
         defer_operation(shard, call_name, std::move(operation), std::move(callback));
       });
+}
+
+void RevocationArchive::submit_after_ledger_read(Shard& shard, const std::string& call_name,
+                                                 Operation operation,
+                                                 ResultCallback handle_result) {
+  const uint64_t identity_hash = hash_identity(operation.member.identity);
+  const LedgerEntry entry = make_ledger_entry(*context_.options.cluster, call_name, identity_hash);
+  proposer_.submit_operation(
+      shard, entry.register_name, {.kind = Kind::kRead},
+      [=, this, &shard, operation = std::move(operation),
+       callback = std::move(handle_result)](const OperationResult& result) mutable {
+        if (result.status != Status::kSaved) return callback({Status::kRefused, result.reason});
+        // Without times, it revokes the tokens that have no issue time.
+        if (has_ledger_hash(*result.commit->value, entry.hash))
+          operation.revocations.emplace_back().set_identity_hash(identity_hash);
+        tasks_.schedule(context_.now, [=, this, &shard] {
+          submit_operation(shard, call_name, operation, callback);
+        });
+      });
+}
+
+void RevocationArchive::update_ledger(Shard& shard) {
+  size_t update_count = 0;
+  for (const auto& [name, entry] : shard.registers) {
+    if (!entry.value) continue;
+    std::vector<proto::Revocation> missing;
+    std::ranges::remove_copy(entry.value->revocations(), std::back_inserter(missing), true,
+                             &proto::Revocation::is_in_ledger);
+    copy_revocations(
+        shard, name, missing, Kind::kMarkRevocations,
+        [this, call_name = get_call_name(name)](const proto::Revocation& revocation) {
+          LedgerEntry kick =
+              make_ledger_entry(*context_.options.cluster, call_name, revocation.identity_hash());
+          return std::pair(std::move(kick.register_name),
+                           Operation{.kind = Kind::kAppendToLedger, .blob = kick.hash});
+        });
+    update_count += missing.size();
+    if (update_count >= kMaxLedgerUpdateCount) break;
+  }
 }
 
 void RevocationArchive::check_token(Shard& shard, const std::string& call_name,
@@ -93,24 +139,35 @@ void RevocationArchive::submit_kick(Shard& shard, const std::string& call_name,
 // What fails to move stays in the call, and moves after a later kick.
 void RevocationArchive::archive_revocations(Shard& shard, const std::string& call_name,
                                             const proto::CallValue& value) {
-  const std::vector<proto::Revocation> revocations = select_archived_revocations(value);
-  if (revocations.empty() || !active_calls_.insert(call_name).second) return;
+  copy_revocations(shard, call_name, select_archived_revocations(value), Kind::kEraseRevocations,
+                   [&](const proto::Revocation& revocation) {
+                     return std::pair(
+                         make_archive_name(call_name, revocation.identity_hash()),
+                         Operation{.kind = Kind::kStoreRevocations, .revocations = {revocation}});
+                   });
+}
+
+void RevocationArchive::copy_revocations(
+    Shard& shard, const std::string& source_name, const std::vector<proto::Revocation>& revocations,
+    Kind final_kind,
+    const std::function<std::pair<std::string, Operation>(const proto::Revocation&)>& make_copy) {
+  if (revocations.empty() || !active_calls_.insert(source_name).second) return;
   struct Progress {
     size_t pending_count = 0;
-    Operation erasure{.kind = Kind::kEraseRevocations};
+    Operation final_operation;
   };
-  const auto progress = std::make_shared<Progress>(Progress{revocations.size()});
+  const auto progress = std::make_shared<Progress>(Progress{revocations.size(), {final_kind}});
   for (const proto::Revocation& revocation : revocations) {
-    defer_operation(shard, make_archive_name(call_name, revocation.identity_hash()),
-                    {.kind = Kind::kStoreRevocations, .revocations = {revocation}},
-                    [this, &shard, call_name, revocation, progress](const OperationResult& result) {
-                      if (result.status == Status::kSaved)
-                        progress->erasure.revocations.push_back(revocation);
-                      if (--progress->pending_count > 0) return;
-                      defer_operation(
-                          shard, call_name, std::move(progress->erasure),
-                          [this, call_name](const auto&) { active_calls_.erase(call_name); });
-                    });
+    auto [register_name, operation] = make_copy(revocation);
+    defer_operation(
+        shard, std::move(register_name), std::move(operation),
+        [this, &shard, source_name, revocation, progress](const OperationResult& result) {
+          if (result.status == Status::kSaved)
+            progress->final_operation.revocations.push_back(revocation);
+          if (--progress->pending_count > 0) return;
+          defer_operation(shard, source_name, std::move(progress->final_operation),
+                          [this, source_name](const auto&) { active_calls_.erase(source_name); });
+        });
   }
 }
 

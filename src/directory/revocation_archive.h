@@ -20,6 +20,8 @@ class RevocationArchive {
   // reflects every change that was saved before.
   void check_token(Shard& shard, const std::string& call_name, const std::string& identity,
                    const proto::TokenTimes& token, ResultCallback handle_result);
+  // Adds some of the revocations that the shard's ledger lacks to it.
+  void update_ledger(Shard& shard);
   void handle_timeout();
   TimePoint get_next_deadline() const { return tasks_.get_next_deadline(); }
 
@@ -29,6 +31,14 @@ class RevocationArchive {
                    ResultCallback handle_result, TimePoint retry_deadline);
   void archive_revocations(Shard& shard, const std::string& call_name,
                            const proto::CallValue& value);
+  // Submits the operation that `make_copy` returns for each of `revocations`, to the register that
+  // it names. Then submits `final_kind` with the saved ones to `source_name`.
+  void copy_revocations(
+      Shard& shard, const std::string& source_name,
+      const std::vector<proto::Revocation>& revocations, Operation::Kind final_kind,
+      const std::function<std::pair<std::string, Operation>(const proto::Revocation&)>& make_copy);
+  void submit_after_ledger_read(Shard& shard, const std::string& call_name, Operation operation,
+                                ResultCallback handle_result);
   // The proposer's callbacks must not call it.
   void defer_operation(Shard& shard, std::string register_name, Operation operation,
                        ResultCallback handle_result);
@@ -36,7 +46,7 @@ class RevocationArchive {
   NodeContext& context_;
   Proposer& proposer_;
   TimerQueue<std::function<void()>> tasks_;
-  // The calls whose revocations this node is moving.
+  // The registers whose revocations this node is copying.
   absl::flat_hash_set<std::string> active_calls_;
 };
 

@@ -260,10 +260,13 @@ void MembershipSession::accept_removal_proof(TimePoint now, ByteView proof) {
   if (state_ != State::kMember || is_leaving_) return;
   const std::optional<Roster> summary =
       verify_removal_proof(connections_.get_cluster().directory_keys, proof);
-  if (!summary || summary->call_id != roster_.call_id || summary->call_name != claims_.call ||
-      summary->version <= roster_.version || summary->find_member(member_id_) != nullptr) {
-    return;
+  if (!summary || summary->call_name != claims_.call || summary->version <= roster_.version) return;
+  if (summary->call_id != roster_.call_id) {
+    // The call has ended, and its name is in use again.
+    removal_proof_ = as_text(proof);
+    return handle_removal(now, RemovalReason::kUnknown, summary->version, Roster{});
   }
+  if (summary->find_member(member_id_) != nullptr) return;
   const auto removal = std::ranges::find(summary->removals, member_id_, &Removal::member);
   // A full summary may omit a hidden member.
   const bool may_be_omitted = summary->members.size() == kMaxVisibleMemberCount &&

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "client/common/track_restrictions.h"
+#include "tests/support/known_issue.h"
 #include "tests/unit/client/call_fixture.h"
 
 namespace listcast::client {
@@ -141,6 +142,18 @@ TEST(TrackRestrictionsTest, NeitherTheAnnouncedKindNorThePacketsKindEscapes) {
   restrictions.restrict_tracks(tracks);
   EXPECT_FALSE(restrictions.blocks_packet(TrackKind::kAudio, 0));
   EXPECT_TRUE(restrictions.blocks_packet(TrackKind::kAudio, 2));
+}
+
+TEST(TrackRestrictionsTest, KnownIssueMutedCameraPassesWithTheLabelOfAScreen) {
+  TrackRestrictions restrictions;
+  TrackRestrictions::Tracks tracks;
+  ASSERT_TRUE(restrictions.set_member({.muted_sources = to_mask(TrackSource::kCamera)}));
+  proto::Track& track = *tracks.Add();
+  track.set_label("screen");
+  track.set_is_video(true);
+  restrictions.restrict_tracks(tracks);
+  testing::expect_known_issue(
+      [&] { EXPECT_TRUE(restrictions.blocks_packet(TrackKind::kVideo, 0)); });
 }
 
 TEST_P(ModerationTest, HiddenMembersOfAFullCallReceiveEverythingAndAreSeenByNobody) {

@@ -69,6 +69,18 @@ TEST_P(RemovalTest, CallWithoutDirectoryLearnsOfAKickAndOfItsEndThroughItsRelays
   for (const size_t index : {1, 2}) EXPECT_TRUE(participants_[index].removal);
 }
 
+TEST_P(RemovalTest, CallWithoutDirectoryLearnsOfItsEndAlthoughItsNameIsUsedAgain) {
+  delivers_member_notices_ = true;
+  add_participants(3, 2);
+  join_all();
+  run_for(3s);
+  for (Participant& participant : participants_) participant.is_cut_off_from_directory = true;
+  remove_member(participants_[0], directory::AdminRequest::Action::kEnd);
+  remove_member(participants_[0], directory::AdminRequest::Action::kCreate);
+  run_for(2s);
+  for (const Participant& participant : participants_) EXPECT_TRUE(participant.removal);
+}
+
 TEST_P(RemovalTest, CallWithoutDirectoryGetsARosterOfSeveralDatagramsThroughItsRelays) {
   delivers_member_notices_ = true;
   add_participants(3, 2);

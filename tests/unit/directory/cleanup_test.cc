@@ -150,9 +150,11 @@ TEST_F(CleanupTest, RevocationIsPurgedAndTicketIsRenewedWithinADay) {
   run_admin_request(0, {AdminRequest::Action::kKick, "call", "alice"});
   TestClient& bob = join("bob", "other");
   run_for(23h);
-  EXPECT_EQ(get_status(0).record_count, 2);
+  // One record is of the ledger.
+  EXPECT_EQ(get_status(0).record_count, 3);
   run_for(2h);
-  EXPECT_EQ(get_status(0).record_count, 1);
+  EXPECT_EQ(get_status(0).record_count, 2);
+  EXPECT_FALSE(nodes[0].disk.entries.contains("call/call"));
   EXPECT_TRUE(bob.core->is_member());
   EXPECT_GT(auth::open_ticket(keys.ticket, bob.core->get_ticket().credential)
                 .value_or(auth::OpenedTicket{})

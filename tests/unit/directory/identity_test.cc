@@ -2,6 +2,7 @@
 #include "directory/replication.pb.h"
 #include "directory/revocation.h"
 #include "tests/support/known_issue.h"
+#include "tests/support/livekit_token.h"
 #include "tests/unit/directory/test_directory.h"
 
 namespace listcast::directory {
@@ -50,6 +51,13 @@ class IdentityTest : public DirectoryTest {
     return auth::create_token(keys.token.front(),
                               {"call", identity, {}, get_wall_time() + lifetime});
   }
+
+  // Such a token is admitted again once a revocation has ended.
+  std::string make_livekit_token_without_issue_time(const std::string& identity,
+                                                    Duration lifetime) {
+    return testing::create_livekit_token(keys.token.front(),
+                                         {"call", identity, {}, get_wall_time() + lifetime});
+  }
 };
 
 TEST_F(IdentityTest, TokensIssuedBeforeAKickStayRefusedAfterTheCallEnded) {
@@ -64,7 +72,8 @@ TEST_F(IdentityTest, TokensIssuedBeforeAKickStayRefusedAfterTheCallEnded) {
   // Ended calls in every shard cause purges.
   for (int index = 0; index < 20; ++index) leave(join("carol", std::to_string(index)));
   run_for(3min);
-  EXPECT_EQ(get_status(0).record_count, 1);
+  // The call and a register of the ledger.
+  EXPECT_EQ(get_status(0).record_count, 2);
   EXPECT_EQ(try_join(other_token), RefusalReason::kNone);
   EXPECT_EQ(try_join(unused_token), RefusalReason::kInvalidToken);
 
@@ -211,6 +220,7 @@ TEST_F(IdentityTest, ConcurrentKicksOfNonMembersRevokeNoOtherIdentitysToken) {
 }
 
 TEST_F(IdentityTest, NoUnusedTokenOutlastsAKick) {
+  purge_interval = 20s;
   start_cluster(1);
   set_max_token_lifetime(5min);
   const std::string longest_token = make_token("eve", "call", 6min);
@@ -219,18 +229,57 @@ TEST_F(IdentityTest, NoUnusedTokenOutlastsAKick) {
   run_for(350s);
   change_call();
   EXPECT_EQ(try_join(longest_token), RefusalReason::kInvalidToken);
-  EXPECT_EQ(try_join(make_token_without_issue_time("eve", 1min)), RefusalReason::kInvalidToken);
+  EXPECT_EQ(try_join(make_livekit_token_without_issue_time("eve", 1min)),
+            RefusalReason::kInvalidToken);
   run_for(15s);
   change_call();
   EXPECT_EQ(try_join(longest_token), RefusalReason::kExpiredToken);
   EXPECT_EQ(try_join(overlong_token), RefusalReason::kInvalidToken);
-  EXPECT_EQ(try_join(make_token_without_issue_time("eve", 1min)), RefusalReason::kNone);
+  EXPECT_EQ(try_join(make_livekit_token_without_issue_time("eve", 1min)), RefusalReason::kNone);
 }
 
-TEST_F(IdentityTest, KnownIssueUnusedOverlongTokenWithoutIssueTimeOutlastsAKick) {
+TEST_F(IdentityTest, NoOverlongTokenWithoutIssueTimeOutlastsAKick) {
+  network.delay = 1ms;
+  purge_interval = 2min;
+  start_cluster();
+  set_max_token_lifetime(1s);
+  // Some of their revocations move to the archive.
+  std::vector<std::string> early_tokens;
+  std::vector<std::string> late_tokens;
+  for (int index = 0; index < 40; ++index) {
+    early_tokens.push_back(make_token_without_issue_time(std::to_string(index), 2min));
+    late_tokens.push_back(make_token_without_issue_time(std::to_string(index), 20min));
+    kick_non_member(std::to_string(index));
+  }
+  const auto expect_refusals = [&](const std::vector<std::string>& tokens) {
+    for (const std::string& token : tokens) {
+      EXPECT_EQ(try_join(token), RefusalReason::kInvalidToken);
+      clients.back().port->is_stopped = true;
+    }
+  };
+  run_for(70s);
+  change_call();
+  expect_refusals(early_tokens);
+  run_for(18min);
+  EXPECT_FALSE(nodes[0].disk.entries.contains("call/call"));
+  expect_refusals(late_tokens);
+  EXPECT_EQ(try_join(make_token_without_issue_time("bob", 1min)), RefusalReason::kNone);
+  EXPECT_EQ(try_join(make_token("0", "call", 1min)), RefusalReason::kNone);
+}
+
+TEST_F(IdentityTest, KnownIssueNewLiveKitTokenWithoutIssueTimeIsRefusedAfterAKick) {
+  start_cluster(1);
+  kick_non_member("eve");
+  run_for(1min);
+  const RefusalReason reason = try_join(make_livekit_token_without_issue_time("eve", 1h));
+  testing::expect_known_issue([&] { EXPECT_EQ(reason, RefusalReason::kNone); });
+}
+
+TEST_F(IdentityTest, KnownIssueOverlongLiveKitTokenWithoutIssueTimeOutlastsAKick) {
+  purge_interval = 20s;
   start_cluster(1);
   set_max_token_lifetime(5min);
-  const std::string token = make_token_without_issue_time("eve", 10min);
+  const std::string token = make_livekit_token_without_issue_time("eve", 10min);
   kick_non_member("eve");
   // The token's remaining lifetime is now within the limit.
   run_for(350s);
@@ -280,6 +329,7 @@ TEST_F(IdentityTest, BackwardClockStepEndsNoKickBeforeItsTokens) {
 }
 
 TEST_F(IdentityTest, RevocationWithoutAnAgeLastsUntilItsStoredEnd) {
+  purge_interval = 20s;
   start_cluster(1);
   set_max_token_lifetime(1min);
   kick_non_member("eve");
@@ -297,7 +347,7 @@ TEST_F(IdentityTest, RevocationWithoutAnAgeLastsUntilItsStoredEnd) {
        {std::pair(290s, RefusalReason::kInvalidToken), {15s, RefusalReason::kNone}}) {
     run_for(delay);
     change_call();
-    EXPECT_EQ(try_join(make_token_without_issue_time("eve", 1min)), expected);
+    EXPECT_EQ(try_join(make_livekit_token_without_issue_time("eve", 1min)), expected);
   }
 }
 

@@ -1,6 +1,5 @@
 // What the backend has set for an identity outlasts its tokens and its memberships.
-#include <jwt/jwt.hpp>
-
+#include "tests/support/livekit_token.h"
 #include "tests/unit/directory/room_state_fixture.h"
 
 namespace listcast::directory {
@@ -21,16 +20,9 @@ class ModerationTest : public RoomStateFixture {
   // Returns a token for "ann" whose `nbf` is `backdating` before the current second, or absent.
   std::string make_livekit_token(bool can_publish, std::optional<Duration> backdating,
                                  Duration lifetime = 1h) const {
-    jwt::jwt_object object{jwt::params::algorithm("HS256"),
-                           jwt::params::secret(keys.token.front().secret)};
-    object.add_claim("iss", keys.token.front().id)
-        .add_claim("sub", "ann")
-        .add_claim("exp", (get_wall_time() + lifetime).time_since_epoch() / 1s)
-        .add_claim("video", nlohmann::json{
-                                {"room", "call"}, {"roomJoin", true}, {"canPublish", can_publish}});
-    if (backdating)
-      object.add_claim("nbf", (get_wall_time() - *backdating).time_since_epoch() / 1s);
-    return object.signature();
+    auth::TokenClaims claims{"call", "ann", {can_publish}, get_wall_time() + lifetime};
+    if (backdating) claims.issue_time = get_wall_time() - *backdating;
+    return testing::create_livekit_token(keys.token.front(), claims);
   }
 };
 
