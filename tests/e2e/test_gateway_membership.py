@@ -539,6 +539,23 @@ def test_cancellation_with_an_expired_token_is_an_error(cluster: Cluster) -> Non
     assert (error["code"], error["request"]) == ("token_expired", "cancel_join")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No directory is asked about it")
+def test_expired_record_of_a_kicked_member_is_reported_as_removed(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    record = join_call(cluster, "eve").read_message("resumption")["record"]
+    cluster.run_command("call", "kick", "demo", "eve")
+    clock = SteppedClock(tmp_path)
+    clock.set_offset(300)
+    cluster.stop_node(SECOND)
+    cluster.start_node(SECOND, environment=clock.environment)
+    cluster.wait_until_ready()
+    code = Connection(cluster, SECOND, "resume", record=record).read_message("error")["code"]
+    if code not in ("removed", "invalid_record"):
+        pytest.fail(code)
+    assert code == "removed"
+
+
 def test_full_gateway_saves_a_leave(cluster: Cluster) -> None:
     cluster.stop_node(SECOND)
     cluster.start_node(SECOND, "--max-connections", "1")
