@@ -1,11 +1,11 @@
-# B75: `trace` found no media for a healthy call that had moved
+# A call that had moved to another site was traced as silent (V62)
 
-**Found by** an independent tester, after a move for load and after a change of relays.
+**Found by** an independent tester, with `monitor/trace_misses_moved_call.py`: 4 of 10 calls.
 
-**Cause.** A trace asked only the relays in the roster, and the directory learns of a move up to minutes later.
+**Cause.** Only the gateways in the sites of the roster's relays, or of relayed flows, were asked. A call on one gateway has no relayed flow, and the directory learns of moves minutes later.
 
-**Fix.** If a receiver has no current flow there, the CLI asks all other relays, and a monitor those that carry the call. With `relay.telemetry = false`, the commands now say so instead of reporting no media or no loss.
+**Fix.** When a receiver has no current flow, the search that already covered other relays covers gateways too. A monitor asks those whose last answer lists the call, and `listcast trace` all.
 
-**Tests.** `test_trace_follows_a_member_beyond_its_relays_in_the_roster` and `test_commands_say_that_telemetry_is_off` fail with 0.4.0. The tester's two scripts pass.
+**Test.** `AsksTheGatewaysOfOtherSitesForACallThatHasMoved` fails without the fix.
 
-**Cost.** `listcast trace` of a flow without media sends one request to every relay.
+**Cost.** For such a call, `listcast trace` sends one request to each gateway, and waits for the timeout of a silent one.

@@ -63,6 +63,28 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The clients of {{ $labels.relay }} lose over 2% on their {{ $labels.direction }}s
+      - alert: ListcastGatewayDropping
+        expr: max by (gateway) (listcast_gateway_verdicts{kind="loss", hop="gateway"}) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Gateway {{ $labels.gateway }} drops packets
+      - alert: ListcastGatewayLinkFaulty
+        # Unlike a relay, a monitor leaves out the links of a gateway that has failed.
+        expr: max by (kind) (listcast_monitor_verdicts{hop="gateway_link"}) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} links between gateways and relays have the verdict {{ $labels.kind }}"
+      - alert: ListcastBrowserLinkLossHigh
+        expr: |
+          sum by (gateway, direction) (rate(listcast_gateway_home_link_lost_packets_total[5m]))
+            / (sum by (gateway, direction) (rate(listcast_gateway_home_link_packets_total[5m])) > 1000)
+            > 0.02
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The browsers of {{ $labels.gateway }} lose over 2% on their {{ $labels.direction }}s
       - alert: ListcastGatewayOverloaded
         expr: avg_over_time(listcast_gateway_overloaded[1m]) > 0.5
         for: 30s

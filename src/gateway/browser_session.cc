@@ -265,6 +265,7 @@ BrowserSample BrowserSession::take_sample(TimePoint now) {
       .uplink = uplink_.get_peer_connection().get_uplink_loss(),
       .downlink = downlink.get_loss(),
       .sent_packet_count = downlink.get_sent_count(),
+      .has_feedback = downlink.has_feedback(),
       .congestion_drop_count = downlink.get_drop_counts().congestion_count,
       .overload_drop_count = downlink.get_drop_counts().overload_count + client_->get_drop_count(),
       .round_trip_time = downlink.get_round_trip_time(),

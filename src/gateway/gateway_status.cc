@@ -1,10 +1,10 @@
 #include "gateway/gateway_status.h"
 
 #include <fmt/format.h>
-#include <sys/sysinfo.h>
 
 #include <nlohmann/json.hpp>
 
+#include "admin/processor_status.h"
 #include "cluster/reload.h"
 #include "io/clock.h"
 
@@ -43,7 +43,7 @@ std::optional<std::string> find_problem(const GatewayStatus& status) {
 nlohmann::json describe_status(const GatewayStatus& status) {
   const std::optional<std::string> problem = find_problem(status);
   const GatewayConfig& config = *status.config;
-  return {
+  nlohmann::json description = {
       {"name", config.node.name},
       {"site", config.node.site},
       {"ready", !problem},
@@ -53,10 +53,11 @@ nlohmann::json describe_status(const GatewayStatus& status) {
       {"standby_count", status.standby_count},
       {"utilization", status.limit_utilization},
       {"processor_count", status.thread_count},
-      {"host_processor_count", ::get_nprocs()},
       {"admits_joins", status.admits_joins},
       {"cluster_fingerprint", cluster::compute_fingerprint(config.topology->get_config())},
       {"keys_fingerprint", cluster::compute_fingerprint(config.keys, cluster::KeyRole::kGateway)}};
+  description.update(admin::describe_processors());
+  return description;
 }
 
 void write_metrics(const GatewayStatus& status, admin::MetricsWriter& writer) {

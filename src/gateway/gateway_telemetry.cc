@@ -52,7 +52,7 @@ void GatewayTelemetry::add_round(TimePoint now, const GatewaySample& gateway,
   }
   report_counts(now);
   for (size_t index = 0; index < browsers.size(); ++index) {
-    sample_browser(now, browsers[index], previous_samples[index]);
+    sample_browser(now, browsers_.at(browsers[index].member), previous_samples[index]);
   }
   for (const RelaySessionSample& session : relay_sessions)
     attribution_.sample_host_loss(now, session.hop, session.statistics, counters);
@@ -64,19 +64,26 @@ void GatewayTelemetry::add_round(TimePoint now, const GatewaySample& gateway,
   status_.max_delay = gateway.max_delay;
 }
 
-void GatewayTelemetry::sample_browser(TimePoint now, const BrowserSample& sample,
+void GatewayTelemetry::sample_browser(TimePoint now, Browser& browser,
                                       const BrowserSample& previous) {
+  const BrowserSample& sample = browser.sample;
   // A browser answers media with feedback.
   const bool is_idle = sample.sent_packet_count == previous.sent_packet_count;
-  const bool is_responsive =
+  const bool is_heard =
       sample.silence < (is_idle ? kIdleSilenceTimeout : telemetry::kSampleInterval);
-  const link::SessionStatistics statistics{.sent_datagram_count = sample.downlink.packet_count,
-                                           .inbound = to_counters(sample.uplink),
-                                           .outbound = to_counters(sample.downlink),
-                                           .dropped_record_count = sample.congestion_drop_count,
-                                           .smoothed_rtt = sample.round_trip_time,
-                                           .own_send_drops = send_drops_};
-  attribution_.sample_link(now, sample.member, {statistics, is_responsive, sample.address},
+  const bool is_unanswered = std::exchange(browser.awaits_feedback, !is_idle) && !is_idle &&
+                             is_heard && sample.has_feedback &&
+                             sample.downlink.packet_count == previous.downlink.packet_count;
+  browser.unanswered_round_count += is_unanswered;
+  link::SessionStatistics statistics{.sent_datagram_count = sample.downlink.packet_count,
+                                     .inbound = to_counters(sample.uplink),
+                                     .outbound = to_counters(sample.downlink),
+                                     .dropped_record_count = sample.congestion_drop_count,
+                                     .smoothed_rtt = sample.round_trip_time,
+                                     .own_send_drops = send_drops_};
+  statistics.peer_silence_report_count = browser.unanswered_round_count;
+  attribution_.sample_link(now, sample.member,
+                           {statistics, is_heard && !is_unanswered, sample.address},
                            status_.counters);
 }
 

@@ -19,6 +19,8 @@ struct BrowserSample {
   webrtc::LossCount downlink;
   // Including the packets that the browser has not reported on.
   uint64_t sent_packet_count = 0;
+  // The browser has sent transport-wide feedback, so it answers media within a round.
+  bool has_feedback = false;
   // Video that did not fit the downlink.
   uint64_t congestion_drop_count = 0;
   // Shed video, and drops at the full receive buffer of the member's socket to the relays.
@@ -96,9 +98,13 @@ class GatewayTelemetry {
     TimePoint start_time;
     TimePoint sample_time;
     BrowserSample sample;
+    // The previous round has sent it media.
+    bool awaits_feedback = false;
+    // The rounds in which it was heard, but reported no media of that round or the previous one.
+    uint64_t unanswered_round_count = 0;
   };
 
-  void sample_browser(TimePoint now, const BrowserSample& sample, const BrowserSample& previous);
+  void sample_browser(TimePoint now, Browser& browser, const BrowserSample& previous);
   void remove_absent_browsers(TimePoint now);
   void report_counts(TimePoint now);
 

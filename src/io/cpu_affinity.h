@@ -1,11 +1,13 @@
 #pragma once
 
 #include <sched.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <filesystem>
 #include <fstream>
+#include <optional>
 #include <sstream>
 #include <vector>
 
@@ -25,10 +27,15 @@ inline std::vector<int> list_allowed_cpus() {
   return cpus;
 }
 
-// Returns the number of allowed CPUs, or the smallest CPU quota of the process's cgroup (version 2)
-// and its ancestors if that is less.
-inline double count_usable_processors() {
-  auto count = static_cast<double>(list_allowed_cpus().size());
+struct CpuQuota {
+  // The inode of the cgroup that has the quota, which is unique on its host.
+  uint64_t cgroup_id = 0;
+  double processor_count = 0;
+};
+
+// Returns the smallest quota of the process's cgroup (version 2) and its ancestors.
+inline std::optional<CpuQuota> find_cpu_quota() {
+  std::optional<CpuQuota> smallest;
   std::ifstream memberships("/proc/self/cgroup");
   for (std::string line; std::getline(memberships, line);) {
     if (!line.starts_with("0::")) continue;
@@ -37,12 +44,22 @@ inline double count_usable_processors() {
       directory /= name.relative_path();
       double quota = 0;
       double period = 0;
-      if (std::ifstream(directory / "cpu.max") >> quota >> period) {
-        count = std::min(count, quota / period);
+      struct stat attributes = {};
+      if (std::ifstream(directory / "cpu.max") >> quota >> period &&
+          ::stat(directory.c_str(), &attributes) == 0 &&
+          (!smallest || quota / period < smallest->processor_count)) {
+        smallest = {attributes.st_ino, quota / period};
       }
     }
   }
-  return count;
+  return smallest;
+}
+
+// Returns the number of allowed CPUs, or the quota if that is less.
+inline double count_usable_processors() {
+  const auto count = static_cast<double>(list_allowed_cpus().size());
+  const std::optional<CpuQuota> quota = find_cpu_quota();
+  return quota ? std::min(count, quota->processor_count) : count;
 }
 
 // Returns the sum of the allowed CPUs' idle times since boot, or 0 if /proc/stat is hidden.

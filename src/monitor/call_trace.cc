@@ -126,9 +126,11 @@ std::set<RelayId> list_relays(const json& roster) {
   return relays;
 }
 
-// A member's relays are in the site of its gateway, at least until that site fails.
-std::map<std::string, std::future<json>> request_browsers(const ClusterAccess& access,
-                                                          const json& roster, const json& flows) {
+// A member's relays are in the site of its gateway, until it moves. The gateways of other sites
+// are asked if `is_selected`.
+std::map<std::string, std::future<json>> request_browsers(
+    const ClusterAccess& access, const json& roster, const json& flows,
+    const std::function<bool(const std::string&)>& is_selected) {
   const std::set<RelayId> relays = list_relays(roster);
   std::set<std::string> end_relays;
   for (const json& flow : flows) {
@@ -145,7 +147,8 @@ std::map<std::string, std::future<json>> request_browsers(const ClusterAccess& a
   };
   std::map<std::string, std::future<json>> responses;
   for (const cluster::GatewayNode& gateway : access.config.gateways) {
-    if (!sites.contains(gateway.site) && has_relays(gateway.site)) continue;
+    if (!sites.contains(gateway.site) && has_relays(gateway.site) && !is_selected(gateway.name))
+      continue;
     responses[gateway.name] = request_traces(access.make_gateway_client(gateway), roster);
   }
   return responses;
@@ -284,14 +287,16 @@ json trace_call(const ClusterAccess& access, const std::string& call_name,
   const std::set<RelayId> roster_relays = list_relays(roster);
   reader.read_flows([&](const auto& relay) { return roster_relays.contains(relay.id); });
   // The directory learns of a member's move up to minutes later.
-  if (std::ranges::any_of(names.identities, [&](const auto& member) {
-        return (options.receiver.value_or(member.second) == member.second &&
-                !reader.has_current_flow(member.first)) ||
-               (options.sender == member.second && !reader.is_heard(member.first));
-      })) {
-    const CallId call = telemetry::parse_call_id(roster.at("call_id").get<std::string>());
-    reader.read_flows([&](const auto& relay) { return options.may_carry_call(relay, call); });
-  }
+  const bool may_have_moved = std::ranges::any_of(names.identities, [&](const auto& member) {
+    return (options.receiver.value_or(member.second) == member.second &&
+            !reader.has_current_flow(member.first)) ||
+           (options.sender == member.second && !reader.is_heard(member.first));
+  });
+  const CallId call = telemetry::parse_call_id(roster.at("call_id").get<std::string>());
+  const auto is_selected = [&](const std::string& node_name) {
+    return may_have_moved && options.may_carry_call(node_name, call);
+  };
+  reader.read_flows([&](const auto& relay) { return is_selected(relay.name); });
   json flows = reader.list_flows();
   json relay_errors = reader.get_errors();
   for (const RelayId relay : roster_relays) {
@@ -299,7 +304,7 @@ json trace_call(const ClusterAccess& access, const std::string& call_name,
       relay_errors[fmt::format("#{}", to_integer(relay))] = "the cluster file lists no such relay";
     }
   }
-  auto browser_responses = request_browsers(access, roster, flows);
+  auto browser_responses = request_browsers(access, roster, flows, is_selected);
   CallObservations observations = reader.list_observations();
   json gateway_errors = add_browsers(browser_responses, roster, flows, observations);
   json trace = {{"call", roster},

@@ -12,9 +12,10 @@ struct TraceOptions {
   // The identities of the only members whose flows matter.
   std::optional<std::string> sender;
   std::optional<std::string> receiver;
-  // Selects the relays to ask if those in the roster have no current flow to a receiver.
-  std::function<bool(const cluster::RelayNode&, CallId)> may_carry_call =
-      [](const cluster::RelayNode&, CallId) { return true; };
+  // Selects the relays and gateways to ask if the roster's relays lack a current flow to a
+  // receiver.
+  std::function<bool(const std::string& node_name, CallId)> may_carry_call =
+      [](const std::string&, CallId) { return true; };
 };
 
 // Reads the call's roster from the directory, and its flows' latest paths from the relays.

@@ -4,6 +4,7 @@
 #include <array>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <set>
 
 namespace listcast::monitor {
 namespace {
@@ -12,15 +13,34 @@ using nlohmann::json;
 
 constexpr std::array kKinds{"relay", "gateway"};
 
+// Returns the processors that the nodes of one host can use together.
+double count_host_processors(std::span<const NodeLoad* const> loads) {
+  double count = loads.back()->host_processor_count;
+  std::set<int> cpus;
+  std::map<uint64_t, double> quotas;
+  bool has_unlimited_node = false;
+  for (const NodeLoad* load : loads) {
+    if (load->allowed_cpus.empty()) return count;
+    cpus.insert(load->allowed_cpus.begin(), load->allowed_cpus.end());
+    if (load->cpu_quota) quotas[load->cpu_quota->cgroup_id] = load->cpu_quota->processor_count;
+    has_unlimited_node |= !load->cpu_quota;
+  }
+  count = std::min(count, static_cast<double>(cpus.size()));
+  double total_quota = 0;
+  for (const auto& [cgroup_id, quota] : quotas) total_quota += quota;
+  return has_unlimited_node ? count : std::min(count, total_quota);
+}
+
 // The arrays are indexed like kKinds.
 struct MachineLoad {
   std::array<double, 2> used_cores{};
   std::array<double, 2> processor_counts{};
-  std::map<std::string, double> host_processor_counts;
+  std::map<std::string, std::vector<const NodeLoad*>> host_loads;
 
   double count_cores(size_t kind) const {
     double host_processor_count = 0;
-    for (const auto& [host, count] : host_processor_counts) host_processor_count += count;
+    for (const auto& [host, loads] : host_loads)
+      host_processor_count += count_host_processors(loads);
     const double free_count =
         std::max(host_processor_count - used_cores[1 - kind], used_cores[kind]);
     return std::min(processor_counts[kind], free_count);
@@ -45,9 +65,13 @@ json describe_ratio(const std::optional<double>& ratio) {
 std::optional<NodeLoad> read_node_load(const json& status) {
   if (!status.is_object() || status.value("draining", false)) return std::nullopt;
   // A node that does not say counts as one processor of its own.
-  return NodeLoad{status.value("name", ""), status.value("utilization", 0.0),
-                  status.value("processor_count", 1.0),
-                  status.value("host_processor_count", std::numeric_limits<double>::infinity())};
+  NodeLoad load{status.value("name", ""), status.value("utilization", 0.0),
+                status.value("processor_count", 1.0),
+                status.value("host_processor_count", std::numeric_limits<double>::infinity()),
+                status.value("allowed_cpus", std::vector<int>())};
+  if (const auto quota = status.find("cpu_quota"); quota != status.end())
+    load.cpu_quota = {quota->at("cgroup_id"), quota->at("processor_count")};
+  return load;
 }
 
 std::optional<double> SiteCapacity::get_utilization() const {
@@ -78,7 +102,7 @@ std::vector<SiteCapacity> assess_capacity(const cluster::ClusterConfig& config,
     machine.used_cores[kind] += load->utilization * load->processor_count;
     machine.processor_counts[kind] += load->processor_count;
     // A named machine can consist of several hosts.
-    machine.host_processor_counts[host] = load->host_processor_count;
+    machine.host_loads[host].push_back(load);
   };
   for (const cluster::RelayNode& relay : config.relays) add_node(relay, 0);
   for (const cluster::GatewayNode& gateway : config.gateways) add_node(gateway, 1);

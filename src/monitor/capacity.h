@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "cluster/cluster_config.h"
+#include "io/cpu_affinity.h"
 
 namespace listcast::monitor {
 
@@ -21,6 +22,9 @@ struct NodeLoad {
   double utilization = 0;
   double processor_count = 0;
   double host_processor_count = 0;
+  // Empty if the node does not say.
+  std::vector<int> allowed_cpus;
+  std::optional<io::CpuQuota> cpu_quota;
 };
 
 // Reads a node's /v1/status. Returns nothing if that is null, or if the node drains.

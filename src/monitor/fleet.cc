@@ -270,8 +270,7 @@ std::vector<std::string> Fleet::list_unread_nodes(double until) const {
     const double decided_at = report.unreachable_since + kReconnectSeconds;
     const bool lacks_witness =
         is_isolated || (cluster::find_node(access_.config.gateways, name) != nullptr &&
-                        read_unix_seconds() > decided_at &&
-                        shared_->browsers.list_moved_calls(name, report.unreachable_since).empty());
+                        read_unix_seconds() > decided_at && !node->poller.have_browsers_left());
     // A relay may have started, or started again, since the polls began to fail.
     const auto heard_time = heard_times.find(name);
     const bool is_running = heard_time != heard_times.end() && heard_time->second > decided_at;

@@ -87,7 +87,12 @@ Monitor::Monitor(const MonitorOptions& options, cluster::ClusterConfig config,
   server_.start();
 }
 
-Monitor::~Monitor() = default;
+Monitor::~Monitor() {
+  capacity_task_.request_stop();
+  // The task may not have loaded it yet.
+  capacity_history_.load_file(capacity_file_);
+  capacity_history_.save_file(capacity_file_);
+}
 
 void Monitor::reload_cluster(cluster::ClusterConfig config, const cluster::ClusterKeys& keys) {
   const std::shared_ptr<Fleet> previous = get_fleet();
@@ -155,8 +160,8 @@ void Monitor::add_routes() {
   add_route("/v1/traces", [this](const HttpRequest& request) {
     const std::shared_ptr<Fleet> fleet = get_fleet();
     return trace_call(fleet->get_access(), get_call_parameter(request),
-                      {.may_carry_call = [&](const cluster::RelayNode& relay, CallId call) {
-                        return fleet->get_poller(relay.name).carries_call(call);
+                      {.may_carry_call = [&](const std::string& node_name, CallId call) {
+                        return fleet->get_poller(node_name).carries_call(call);
                       }});
   });
 }

@@ -83,6 +83,9 @@ void OutageLog::record_answer(PollAnswer answer) {
     }
     std::erase_if(slowdowns_, [&](const Slowdown& entry) { return entry.period.start > now; });
   }
+  // The monitor has started just before the node.
+  if (!last_answer_ && has_open_outage() && outages_.back().failed_poll_count < 2)
+    outages_.pop_back();
   if (!last_answer_ && (!has_open_outage() || answer.process_started_at <
                                                   outages_.back().started_at - kToleranceSeconds)) {
     // Only the neighbors can tell whether another process ran before this one.
@@ -95,7 +98,7 @@ void OutageLog::record_answer(PollAnswer answer) {
     Outage& outage = open_outage(answer.process_started_at);
     if (is_between_polls && outage.is_start_observed) outage.started_at = last_answer_->request.end;
     outage.ended_at = std::max(outage.started_at, answer.process_started_at);
-    outage.error = "the process was restarted";
+    if (last_answer_) outage.error = "the process was restarted";
     outage.is_restart = outage.has_changed = true;
   }
   if (has_open_outage()) close_outage(answer.request.end);
@@ -133,6 +136,7 @@ void OutageLog::record_slowdown(const Period& period, double max_delay_s, bool h
 }
 
 void OutageLog::record_removal(double now, bool is_running) {
+  is_removed_ = true;
   Outage& outage = open_outage(now);
   // The process may be a new one if its neighbors have lost it before.
   outage.is_heard |= is_running && !links_.assess_outage(name_, {outage.started_at, now}).silence;
@@ -361,7 +365,32 @@ Cause OutageLog::explain_failover(double time) {
   return explain_disruption(time, /*is_loss=*/false);
 }
 
+bool OutageLog::is_report_overdue(double time, double deadline) const {
+  const bool is_absent =
+      is_removed_ || (has_open_outage() && outages_.back().last_failed_poll_at > deadline);
+  return is_absent && std::ranges::none_of(links_.list_silences(name_), [&](const Period& silence) {
+           return is_within(time, silence);
+         });
+}
+
+bool OutageLog::outlasts_slowdowns(const Period& silence) const {
+  const auto is_during_outage = [&](const Outage& outage) {
+    return is_within(silence.start, get_possible_period(outage));
+  };
+  const auto is_cause = [&](const Slowdown& slowdown) {
+    const double ended_at =
+        slowdown.has_kernel_drops ? slowdown.period.end : silence.start + slowdown.max_delay_s;
+    return is_within(silence.start, slowdown.period) && silence.end <= ended_at + kReconnectSeconds;
+  };
+  return std::ranges::none_of(outages_, is_during_outage) &&
+         std::ranges::none_of(slowdowns_, is_cause);
+}
+
 Cause OutageLog::explain_disruption(double time, bool is_loss) {
+  const double deadline =
+      time + kToleranceSeconds +
+      (is_loss ? to_seconds(telemetry::InterfaceSendLoss::kComparisonDuration) : 0);
+  const bool is_overdue = is_loss && is_report_overdue(time, deadline);
   for (const Outage& outage : outages_) {
     if (!is_within(time, get_possible_period(outage))) continue;
     // A relay that has been heard since its drain can fail again.
@@ -375,16 +404,13 @@ Cause OutageLog::explain_disruption(double time, bool is_loss) {
       return Cause::kRelay;
     }
     const Cause cause = explain_unobserved_failover(outage, time);
-    if (cause != Cause::kOther) return cause;
+    if (cause == Cause::kRelay || (cause == Cause::kUndecided && !is_overdue)) return cause;
   }
   for (const Slowdown& slowdown : slowdowns_) {
     const bool may_drop = slowdown.has_kernel_drops || slowdown.max_delay_s >= kSampleSeconds;
     if ((may_drop || !is_loss) && is_within(time, slowdown.period)) return Cause::kRelay;
   }
-  const double report_delay_s =
-      is_loss ? to_seconds(telemetry::InterfaceSendLoss::kComparisonDuration) : 0;
-  return settled_at_ > time + report_delay_s + kToleranceSeconds ? Cause::kOther
-                                                                 : Cause::kUndecided;
+  return settled_at_ > deadline || is_overdue ? Cause::kOther : Cause::kUndecided;
 }
 
 const Outage* OutageLog::find_current_outage() const {

@@ -97,6 +97,9 @@ class OutageLog {
   Cause explain_failover(double time);
   // The same for missing datagrams on a gateway's link, which a short delay does not explain.
   Cause explain_loss(double time) { return explain_disruption(time, /*is_loss=*/true); }
+  // Whether `silence` on a gateway's link began outside any outage, and has lasted longer than a
+  // slowdown at its start can explain.
+  bool outlasts_slowdowns(const Period& silence) const;
 
   // Returns null unless the relay has failed its last two polls.
   const Outage* find_current_outage() const;
@@ -129,6 +132,8 @@ class OutageLog {
   Cause explain_unobserved_silence(Outage& outage, Period& silence);
   Cause explain_unobserved_failover(const Outage& outage, double time);
   Cause explain_disruption(double time, bool is_loss);
+  // Whether the node cannot report on `time` any more, although its neighbors heard it then.
+  bool is_report_overdue(double time, double deadline) const;
   void add_inferred_outage(const Period& period, const Outage& poll_outage);
 
   std::string name_;
@@ -137,6 +142,7 @@ class OutageLog {
   // The relay has reported every stall that began before settled_at_.
   double settled_at_ = 0;
   double settling_answer_at_ = 0;
+  bool is_removed_ = false;
   std::deque<Outage> outages_;
   // The failures that only the neighbors observed.
   std::deque<Outage> inferred_outages_;

@@ -250,11 +250,32 @@ bool RelayPoller::carries_call(CallId call) const {
   return answer && std::ranges::binary_search(answer->calls, call);
 }
 
+bool RelayPoller::have_browsers_left(const Outage& outage) const {
+  if (!is_gateway_) return false;
+  const size_t moved_count = shared_->browsers.list_moved_calls(name_, outage.started_at).size();
+  return moved_count > 0 && 2 * moved_count >= outage.calls.size();
+}
+
+bool RelayPoller::have_browsers_left() const {
+  const std::lock_guard lock(mutex_);
+  const Outage* outage = outages_.find_current_outage();
+  return outage != nullptr && have_browsers_left(*outage);
+}
+
+std::set<std::string> RelayPoller::list_interrupted_calls(const Outage& outage) const {
+  if (!outage.may_interrupt_calls()) return {};
+  std::set<std::string> call_ids;
+  if (is_gateway_) call_ids = shared_->browsers.list_moved_calls(name_, outage.started_at);
+  if (outage.is_confirmed || have_browsers_left(outage)) {
+    for (const CallId call : outage.calls) call_ids.insert(telemetry::format_call_id(call));
+  }
+  return call_ids;
+}
+
 json RelayPoller::format_outage(const Outage& outage) const {
   json calls = json::array();
-  for (const CallId call : outage.calls) {
-    if (outage.interrupts_calls()) calls.push_back({{"call_id", telemetry::format_call_id(call)}});
-  }
+  for (const std::string& call_id : list_interrupted_calls(outage))
+    calls.push_back({{"call_id", call_id}});
   const char* type = is_gateway_ ? "gateway" : "relay";
   return {{"kind", "unreachable"},
           {"hop", {{"type", type}, {type, name_}}},
@@ -285,7 +306,9 @@ json RelayPoller::list_link_silences() const {
 
 json RelayPoller::take_events() {
   const std::lock_guard lock(mutex_);
-  for (const Outage& outage : outages_.take_outages()) {
+  for (Outage& outage : outages_.take_outages()) {
+    // The moves of a gateway's browsers do not count as a change of its outage.
+    if (is_gateway_ && !outage.ended_at) outage.calls = outages_.find_current_outage()->calls;
     json event = format_outage(outage);
     if (outage.is_refuted) event[kRefutedField] = true;
     if (outage.was_refuted && (!outage.is_confirmed || outage.is_planned)) {
@@ -295,12 +318,6 @@ json RelayPoller::take_events() {
     }
     if (outage.has_nested_failure) event[kHasNestedFailureField] = true;
     if (outage.is_nested) event[kNestedField] = true;
-    // Browsers leave a silent gateway before any relay could confirm its failure.
-    if (is_gateway_ && outage.may_interrupt_calls() && event["calls"].empty()) {
-      for (const std::string& call : shared_->browsers.list_moved_calls(name_, outage.started_at)) {
-        event["calls"].push_back({{"call_id", call}});
-      }
-    }
     events_.push_back(std::move(event));
   }
   for (json& event : events_) event[kReporterField] = name_;
@@ -365,7 +382,9 @@ Cause RelayPoller::explain_link_event(const json& event) {
   const Cause cause = explain_time(started_at);
   // A relay keeps a crashed gateway's attachments for a while, whereas loss that outlasts an
   // overload has another cause.
-  if (cause != Cause::kRelay || is_silence) return cause;
+  if (cause != Cause::kRelay) return cause;
+  if (is_silence)
+    return outages_.outlasts_slowdowns({started_at, last_seen_at}) ? Cause::kOther : cause;
   return explain_time(std::max(started_at, last_seen_at - kOverloadEffectSeconds));
 }
 

@@ -78,6 +78,8 @@ class RelayPoller {
 
   RelayReport get_report() const;
   std::vector<InboundLink> list_links() const;
+  // Whether it is an unreachable gateway whose browsers' moves show that it has failed.
+  bool have_browsers_left() const;
   // Whether its last answer lists `call`.
   bool carries_call(CallId call) const;
   // Returns the verdicts of the relay's last answer until that expires, and its current outage.
@@ -104,6 +106,11 @@ class RelayPoller {
   void poll_status(TimePoint now, double read_at);
   PollSettings get_settings() const;
   Cause explain_client_failover(const nlohmann::json& event) const;
+  // Returns the ids of the calls that `outage` has interrupted.
+  std::set<std::string> list_interrupted_calls(const Outage& outage) const;
+  // Browsers leave a silent gateway before any relay could confirm its failure. Some move at any
+  // time, so that takes half of its calls.
+  bool have_browsers_left(const Outage& outage) const;
   nlohmann::json format_outage(const Outage& outage) const;
 
   std::string name_;

@@ -1,10 +1,9 @@
 #include "node/relay_api.h"
 
-#include <sys/sysinfo.h>
-
 #include <mutex>
 #include <nlohmann/json.hpp>
 
+#include "admin/processor_status.h"
 #include "admin/relay_ping.h"
 #include "base/token_bucket.h"
 #include "cluster/reload.h"
@@ -51,7 +50,6 @@ class RelayApi {
         {"thread_count", state.host.active_thread_count},
         {"utilization", state.host.utilization},
         {"processor_count", state.host.processor_count},
-        {"host_processor_count", ::get_nprocs()},
         {"receive_buffer_bytes", state.host.receive_buffer_size},
         {"counters",
          {{"received_record_count", counters.received_record_count},
@@ -62,6 +60,7 @@ class RelayApi {
           {"received_datagram_count", state.threads.received_datagram_count},
           {"sent_datagram_count", state.threads.sent_datagram_count},
           {"send_call_count", state.threads.send_call_count}}}};
+    status.update(admin::describe_processors());
     for (size_t index = 0; index < telemetry::kDropReasonCount; ++index) {
       status["drops"][std::string(telemetry::kDropReasonNames[index])] =
           counters.drop_counts[index];

@@ -196,8 +196,11 @@ void PeerConnection::remove_ended_streams(const Offer& offer) {
       std::remove_if(stream_names_.begin(), stream_names_.end(),
                      [&](const auto& entry) { return !mids.contains(entry.second.mid); }),
       stream_names_.end());
-  transport_.remove_inbound_streams(
-      [&](uint32_t ssrc) { return !stream_names_.contains(ssrc) && !ssrcs.contains(ssrc); });
+  const auto has_ended = [&](uint32_t ssrc) {
+    return !stream_names_.contains(ssrc) && !ssrcs.contains(ssrc);
+  };
+  transport_.remove_inbound_streams(has_ended);
+  stream_loss_.remove_streams(has_ended);
 }
 
 bool PeerConnection::handle_datagram(TimePoint now, TimePoint arrival_time, ByteView datagram) {
@@ -237,6 +240,8 @@ void PeerConnection::handle_rtp(TimePoint arrival_time, const rtp::Packet& packe
     arrivals_.add_packet(arrival_time, rtp::read_big_endian_16(sequence));
     feedback_time_ = std::min(feedback_time_, now_ + kFeedbackInterval);
     if (arrivals_.is_half_full()) send_transport_feedback();
+  } else if (extension_ids_.transport_sequence == 0) {
+    stream_loss_.add_packet(arrival_time, packet.ssrc, packet.sequence);
   }
   const std::optional<LayerId> layer = learn_stream_name(packet, mid, rid);
   if (layer) update_activity(*layer, packet);

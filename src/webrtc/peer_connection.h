@@ -11,6 +11,7 @@
 #include "webrtc/receive_stream.h"
 #include "webrtc/send_stream.h"
 #include "webrtc/srtp_transport.h"
+#include "webrtc/stream_loss_counter.h"
 
 namespace listcast::webrtc {
 
@@ -116,8 +117,14 @@ class PeerConnection {
   void announce_uplink_loss(double loss_ratio);
   // The browser has proved a new address. Its uplink has not lost the packets that came from there
   // before, which the gateway had to discard.
-  void handle_new_route(TimePoint arrival_time) { arrivals_.restart_log(arrival_time); }
-  const LossCount& get_uplink_loss() const { return arrivals_.get_loss(); }
+  void handle_new_route(TimePoint arrival_time) {
+    arrivals_.restart_log(arrival_time);
+    stream_loss_.restart_logs(arrival_time);
+  }
+  LossCount get_uplink_loss() const {
+    return {arrivals_.get_loss().packet_count + stream_loss_.get_count().packet_count,
+            arrivals_.get_loss().lost_count + stream_loss_.get_count().lost_count};
+  }
 
   // Both ignore a source without a subscription. A packet leaves with handle_timeout.
   void send_packet(TimePoint now, SourceId source, const rtp::SourcePacket& packet,
@@ -222,6 +229,7 @@ class PeerConnection {
   TimePoint feedback_time_ = kNever;
   TimePoint request_time_ = kNever;
   TimePoint report_time_;
+  StreamLossCounter stream_loss_;
 };
 
 }  // namespace listcast::webrtc

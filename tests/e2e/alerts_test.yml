@@ -28,6 +28,15 @@ tests:
       - {series: 'listcast_relay_home_link_lost_datagrams_total{relay="bad", direction="uplink"}', values: 0+3000x60}
       - {series: 'listcast_relay_home_link_datagrams_total{relay="quiet", direction="uplink"}', values: 0+1000x60}
       - {series: 'listcast_relay_home_link_lost_datagrams_total{relay="quiet", direction="uplink"}', values: 0+300x60}
+      - {series: 'listcast_gateway_verdicts{gateway="bad", kind="loss", hop="gateway"}', values: 1x60}
+      - {series: 'listcast_gateway_verdicts{gateway="good", kind="loss", hop="gateway"}', values: 0x60}
+      - {series: 'listcast_gateway_verdicts{gateway="good", kind="loss", hop="uplink"}', values: 9x60}
+      - {series: 'listcast_monitor_verdicts{kind="loss", hop="gateway_link"}', values: 1x60}
+      - {series: 'listcast_monitor_verdicts{kind="unreachable", hop="uplink"}', values: 9x60}
+      - {series: 'listcast_gateway_home_link_packets_total{gateway="bad", direction="uplink"}', values: 0+100000x60}
+      - {series: 'listcast_gateway_home_link_lost_packets_total{gateway="bad", direction="uplink"}', values: 0+3000x60}
+      - {series: 'listcast_gateway_home_link_packets_total{gateway="quiet", direction="uplink"}', values: 0+1000x60}
+      - {series: 'listcast_gateway_home_link_lost_packets_total{gateway="quiet", direction="uplink"}', values: 0+300x60}
       - {series: 'listcast_gateway_overloaded{instance="bad"}', values: 1x60}
       - {series: 'listcast_gateway_overloaded{instance="good"}', values: 0x58 1 0}
       - {series: 'listcast_directory_shards{instance="bad"}', values: 64x60}
@@ -61,6 +70,9 @@ tests:
           - {labels: '{alertname="ListcastLinkAvoided", relay="bad", neighbor="good"}', value: 1}
           - {labels: '{alertname="ListcastLinkDown", relay="bad"}', value: 1}
           - {labels: '{alertname="ListcastHomeLinkLossHigh", relay="bad", direction="uplink"}', value: 1}
+          - {labels: '{alertname="ListcastGatewayDropping", gateway="bad"}', value: 1}
+          - {labels: '{alertname="ListcastGatewayLinkFaulty", kind="loss"}', value: 1}
+          - {labels: '{alertname="ListcastBrowserLinkLossHigh", gateway="bad", direction="uplink"}', value: 1}
           - {labels: '{alertname="ListcastGatewayOverloaded", instance="bad"}', value: 1}
           - {labels: '{alertname="ListcastShardsUnavailable", instance="bad"}', value: 1}
           - {labels: '{alertname="ListcastReplicaBlocksShards", node="bad", cause="c", action="a"}', value: 1}

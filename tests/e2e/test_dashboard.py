@@ -115,6 +115,33 @@ def test_capacity_shows_each_sites_load_and_reserve(cluster, page):
         ("relay", True), ("gateway", False)]
 
 
+def test_capacity_dates_its_peaks_and_keeps_labels_beside_their_values(cluster, page):
+    page.sign_in(cluster, width=390)
+    page.open_view("capacity")
+    page.wait_for_text("#capacity", "peak")
+    assert page.run_script("""
+        return [...document.querySelectorAll("#capacity td")].every((cell) =>
+            parseFloat(getComputedStyle(cell, "::before").width)
+            <= parseFloat(getComputedStyle(cell).paddingLeft))""")
+    assert "%, within the last " in page.read_text("#capacity")
+
+
+def test_find_ignores_a_trailing_space(cluster, page):
+    page.sign_in(cluster)
+    page.submit_text("#call-name", "ended ")
+    page.wait_for_text("#trace", "has ended")
+
+
+def test_time_range_keeps_the_scroll_position(cluster, page):
+    page.sign_in(cluster, height=300)
+    page.submit_text("#call-name", CALL)
+    wait_until(lambda: page.list_texts(".tree"))
+    page.run_script("document.querySelector('#time-range').scrollIntoView()")
+    page.click_element("#time-range button.secondary")
+    page.wait_for_update()
+    assert page.run_script("return [location.hash.includes('since'), scrollY > 0]") == [True, True]
+
+
 def test_keyboard_alone_reaches_a_relay(cluster, page):
     page.sign_in(cluster)
     page.wait_for_text("#relays", "site-2")
@@ -298,6 +325,23 @@ def test_hung_or_stopped_monitor_is_not_shown_as_healthy(make_cluster, page):
         cluster.processes[MONITOR].send_signal(signal.SIGCONT)
     page.open_view("calls")
     page.wait_for_text("#calls", "No data")
+
+
+def test_recent_calls_outlast_the_directory_but_not_the_monitor(make_cluster, page):
+    cluster = make_cluster(site_count=1, replica_count=1)
+    cluster.start_all()
+    with start_load(cluster, 1, "standup", sites=["site-0", "site-0"]):
+        wait_until(lambda: cluster.fetch_json(MONITOR, "/v1/recorded-calls")["calls"])
+        cluster.stop_node(DIRECTORIES[0], signal.SIGKILL)
+    page.sign_in(cluster)
+    page.submit_text("#call-name", "stand")
+    page.wait_for_text("#similar-calls", "standup-0")
+
+    page.open_view("calls")
+    page.wait_for_text("#recorded-calls", "standup-0")
+    cluster.processes[MONITOR].send_signal(signal.SIGSTOP)
+    wait_until(lambda: page.list_texts("#recorded-calls .stale"), timeout=15)
+    cluster.processes[MONITOR].send_signal(signal.SIGCONT)
 
 
 def test_monitor_that_reaches_only_its_site_says_that_it_may_be_cut_off(make_cluster, page):

@@ -123,6 +123,7 @@ export interface SiteCapacity {
 
 export interface Capacity {
   max_utilization: number;
+  interval_s: number;
   sites: SiteCapacity[];
 }
 

@@ -45,8 +45,11 @@ function Dashboard() {
   const main = React.useRef<HTMLElement>(null);
   React.useEffect(() => {
     if (document.activeElement === document.body) main.current?.focus({ preventScroll: true });
-    scrollTo(0, 0);
   }, [location.hash]);
+  // The form of the time range can be far down the page.
+  React.useEffect(() => {
+    scrollTo(0, 0);
+  }, [JSON.stringify({ ...route, since: undefined, until: undefined })]);
   const changeZone = ({ target }: React.ChangeEvent<HTMLSelectElement>) => {
     localStorage.setItem("zone", target.value);
     setZone(target.value);
@@ -60,7 +63,7 @@ function Dashboard() {
             <Link key={label} to={{ view }} aria-current={view === route.view ? "page" : undefined}>{label}</Link>
           ))}
         </nav>
-        <form role="search" onSubmit={(event) => openRoute({ view: "call", name: readSubmittedText(event) })}>
+        <form role="search" onSubmit={(event) => openRoute({ view: "call", name: readSubmittedText(event).trim() })}>
           <input id="call-name" placeholder="Call name, or a part" aria-label="Call name, or a part of it" required />
           <button>Find</button>
         </form>

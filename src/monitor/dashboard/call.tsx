@@ -158,7 +158,7 @@ export function CallView({ name }: { name: string }) {
     <>
       <Panel title="Now" id="trace" subtitle="loss in the last 12 s, and one-way delay; a link’s counts are of all its streams">
         <QueryResult query={query}>{(trace) => <Streams trace={trace} />}</QueryResult>
-        {query.failure?.status === 404 && <SimilarCalls name={name} />}
+        {[404, 503].includes(query.failure?.status ?? 0) && <SimilarCalls name={name} />}
       </Panel>
       {query.failure?.status !== 400 && <HistoryPanel call={name} />}
     </>

@@ -2,7 +2,7 @@
 import type { Calls, RecordedCalls } from "./api.js";
 import { Badge, CursorPager, Notice, PAGE_SIZE, Panel, readSubmittedText, Table } from "./elements.js";
 import { formatQuantity } from "./format.js";
-import { QueryResult, useQuery } from "./query.js";
+import { type Query, QueryResult, useQuery } from "./query.js";
 import { CallLink, Link, openRoute, useRoute } from "./route.js";
 import { Time } from "./time.js";
 
@@ -10,9 +10,15 @@ import { Time } from "./time.js";
 const SLOW_REFRESH_INTERVAL_MS = 30000;
 const MAX_SIMILAR_CALL_COUNT = 10;
 
+// A query that is rarely refreshed would notice a silent monitor late.
+function useMonitorFailure<Data>(query: Query<Data>): Query<Data> {
+  const { failure } = useQuery("status");
+  return { ...query, failure: query.failure ?? failure };
+}
+
 function RunningCalls({ search }: { search?: string }) {
   const parameters = { search, after: useRoute().cursor, limit: PAGE_SIZE };
-  const query = useQuery<Calls>("calls", parameters, search ? SLOW_REFRESH_INTERVAL_MS : undefined);
+  const query = useMonitorFailure(useQuery<Calls>("calls", parameters, search ? SLOW_REFRESH_INTERVAL_MS : undefined));
   const emptyText = search ? "No running call matches." : "No call has members.";
   return (
     <Panel title="Running calls" id="calls" subtitle="by name">
@@ -32,7 +38,7 @@ function RunningCalls({ search }: { search?: string }) {
 
 function RecordedCallPanel({ search }: { search?: string }) {
   const parameters = { search, cursor: useRoute().recorded_cursor, limit: PAGE_SIZE };
-  const query = useQuery<RecordedCalls>("recorded-calls", parameters, SLOW_REFRESH_INTERVAL_MS);
+  const query = useMonitorFailure(useQuery<RecordedCalls>("recorded-calls", parameters, SLOW_REFRESH_INTERVAL_MS));
   const emptyText = search ? "No recorded call matches." : "This monitor has recorded no call.";
   return (
     <Panel title="Recent calls" id="recorded-calls" subtitle="those whose media this monitor has seen, latest first">

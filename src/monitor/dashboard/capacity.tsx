@@ -1,16 +1,18 @@
 // Each site's relay and gateway load against its limit, now and over the last day.
 import type { Capacity, SiteCapacity } from "./api.js";
 import { Panel, Table } from "./elements.js";
-import { formatCount } from "./format.js";
+import { formatCount, formatDuration } from "./format.js";
 import { QueryResult, useQuery } from "./query.js";
 
 const formatRatio = (ratio: number) => `${Math.round(100 * ratio)}%`;
 
 // An interval without a sample has no bar, and an idle one a thin bar.
-function PeakChart({ peaks, limit }: { peaks: (number | null)[]; limit: number }) {
+function PeakChart({ peaks, limit, intervalSeconds }: { peaks: (number | null)[]; limit: number; intervalSeconds: number }) {
   const bars = peaks.map((peak, index) => (peak === null ? "" : `M${index + 0.5} 100v-${Math.max(peak, 4)}`));
   const samples = peaks.filter((peak) => peak !== null).map(Number);
-  const label = samples.length > 0 ? `peak ${Math.max(...samples)}%` : "no samples";
+  const maxPeak = Math.max(...samples);
+  const maxAge = formatDuration((peaks.length - peaks.lastIndexOf(maxPeak)) * intervalSeconds);
+  const label = samples.length > 0 ? `peak ${maxPeak}%, within the last ${maxAge}` : "no samples";
   return (
     <span className="controls">
       <svg className="peaks" viewBox={`0 0 ${peaks.length} 100`} preserveAspectRatio="none" aria-hidden>
@@ -29,7 +31,7 @@ function describeMachineLoss(capacity: SiteCapacity): React.ReactNode {
   return <span className={survives ? "" : "error"}>{survives ? "yes" : "no"}, at {formatRatio(ratio)}</span>;
 }
 
-function listCells(capacity: SiteCapacity, limit: number): React.ReactNode[] {
+function listCells(capacity: SiteCapacity, limit: number, intervalSeconds: number): React.ReactNode[] {
   const { utilization } = capacity;
   return [
     capacity.site,
@@ -41,17 +43,17 @@ function listCells(capacity: SiteCapacity, limit: number): React.ReactNode[] {
       </span>
     ),
     describeMachineLoss(capacity),
-    <PeakChart peaks={capacity.peak_percents} limit={limit} />,
+    <PeakChart peaks={capacity.peak_percents} limit={limit} intervalSeconds={intervalSeconds} />,
   ];
 }
 
 export function CapacityView() {
   return (
     <QueryResult query={useQuery<Capacity>("capacity")}>
-      {({ sites, max_utilization: limit }) => (
+      {({ sites, max_utilization: limit, interval_s: intervalSeconds }) => (
         <Panel title="Capacity" id="capacity" subtitle={`the limit is ${formatRatio(limit)}`}>
-          <Table headers={["Site", "Serving", "Machines", "Load", "Survives losing a machine", "Last 24 hours"]}
-                 rows={sites.map((site) => ({ key: `${site.kind} ${site.site}`, cells: listCells(site, limit) }))}
+          <Table headers={["Site", "Serving", "Machines", "Load now", "Survives losing a machine now", "Last 24 hours"]}
+                 rows={sites.map((site) => ({ key: `${site.kind} ${site.site}`, cells: listCells(site, limit, intervalSeconds) }))}
                  emptyText="The cluster has no relay." />
         </Panel>
       )}

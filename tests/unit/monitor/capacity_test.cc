@@ -48,6 +48,29 @@ TEST(CapacityTest, NodesShareTheirMachineAndOneThatIsDownAddsNothing) {
   EXPECT_TRUE(assess_capacity(create_site(), all_loads)[1].survives_machine_loss());
 }
 
+TEST(CapacityTest, NodesShareOnlyTheirAllowedCpusAndTheirQuotas) {
+  const auto count_cores = [](const std::vector<nlohmann::json>& limits) {
+    std::vector<NodeLoad> loads;
+    for (nlohmann::json status : limits) {
+      status.update({{"name", "g" + std::to_string(loads.size())},
+                     {"processor_count", 2},
+                     {"host_processor_count", 32}});
+      loads.push_back(read_node_load(status).value_or(NodeLoad{}));
+    }
+    return assess_capacity(create_site(), loads)[1].total_cores;
+  };
+  const auto limit_quota = [](int cgroup_id) {
+    return nlohmann::json{{"allowed_cpus", {0, 1, 2, 3, 4}},
+                          {"cpu_quota", {{"cgroup_id", cgroup_id}, {"processor_count", 1.5}}}};
+  };
+  EXPECT_EQ(count_cores({{{"allowed_cpus", {8, 9}}}, {{"allowed_cpus", {8, 9}}}}), 2);
+  EXPECT_EQ(count_cores({{{"allowed_cpus", {8, 9}}}, {{"allowed_cpus", {6, 7}}}}), 4);
+  EXPECT_EQ(count_cores({limit_quota(1), limit_quota(1)}), 1.5);
+  EXPECT_EQ(count_cores({limit_quota(1), limit_quota(2)}), 3);
+  // A node of release 0.6.0 names no CPUs.
+  EXPECT_EQ(count_cores({limit_quota(1), nlohmann::json::object()}), 4);
+}
+
 TEST(CapacityTest, DrainingNodeHasNoLoad) {
   EXPECT_FALSE(read_node_load({{"name", "g0"}, {"draining", true}}));
   EXPECT_FALSE(read_node_load(nullptr));

@@ -2,16 +2,18 @@
 
 #include <gmock/gmock.h>
 
+#include "tests/support/known_issue.h"
+
 namespace listcast::monitor {
 namespace {
 
-using testing::ElementsAre;
-using testing::IsEmpty;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
 
 constexpr CallId kCall{7};
 
 // Polls once per second. The relay has answered from second 90 to 99. Its neighbors are a and b.
-class OutageLogTest : public testing::Test {
+class OutageLogTest : public ::testing::Test {
  protected:
   OutageLogTest() { answer_polls(10); }
 
@@ -194,6 +196,64 @@ TEST_F(OutageLogTest, LossOnALinkAwaitsTheVerdictOnABurstOfInterfaceDrops) {
   EXPECT_EQ(log.explain_loss(loss_at), Cause::kOther);
 }
 
+TEST_F(OutageLogTest, LossOnALinkIsDecidedWhileThePollsFail) {
+  fail_polls(2);
+  const double loss_at = now;
+  fail_polls(6);
+  EXPECT_EQ(log.explain_loss(loss_at), Cause::kUndecided);
+  fail_polls(4);
+  EXPECT_EQ(log.explain_loss(loss_at), Cause::kOther);
+}
+
+TEST_F(OutageLogTest, LossOnALinkIsDecidedAfterADrain) {
+  const double loss_at = now;
+  answer_polls(3);
+  answer_polls(1, /*is_draining=*/true);
+  fail_polls(6, /*is_port_closed=*/true);
+  EXPECT_EQ(log.explain_loss(loss_at), Cause::kOther);
+}
+
+TEST_F(OutageLogTest, LossOnALinkIsDecidedAtARemoval) {
+  const double loss_at = now;
+  answer_polls(4);
+  log.record_removal(now);
+  EXPECT_EQ(log.explain_loss(loss_at), Cause::kOther);
+}
+
+TEST_F(OutageLogTest, LossInASilenceAwaitsTheReportOfAStall) {
+  const double loss_at = now;
+  links.record_silence("a", "relay", {loss_at, loss_at + 10});
+  for (; now < loss_at + 10; ++now) log.record_failure(now, "error", /*is_port_closed=*/false);
+  EXPECT_NE(log.explain_loss(loss_at), Cause::kOther);
+}
+
+TEST_F(OutageLogTest, KnownIssueOneLongStallExplainsNoLaterLoss) {
+  log.record_slowdown({now - 1, now}, 0.7);
+  const double stall_at = now;
+  // Short delays extend the `slow` verdict, which has only its longest delay.
+  while (now < stall_at + 60) {
+    answer_polls(1);
+    log.record_slowdown({stall_at - 1, now}, 0.7);
+  }
+  ASSERT_EQ(log.explain_loss(stall_at), Cause::kRelay);
+  testing::expect_known_issue([&] { EXPECT_EQ(log.explain_loss(stall_at + 40), Cause::kOther); });
+}
+
+TEST(StartingNodeTest, FailedPollsBeforeTheFirstAnswerAreNoRestart) {
+  for (const int failed_poll_count : {1, 3}) {
+    const LinkLog links;
+    OutageLog log("relay", links);
+    double now = 100;
+    for (; now < 100 + failed_poll_count; ++now)
+      log.record_failure(now, "connection refused", /*is_port_closed=*/true);
+    const double process_started_at = now - 0.9;
+    for (; now < 110; ++now) log.record_answer({{now, now + 0.01}, 1, process_started_at});
+    const std::vector<Outage> outages = log.take_outages();
+    ASSERT_EQ(outages.size(), failed_poll_count >= 2 ? 1 : 0);
+    for (const Outage& outage : outages) EXPECT_EQ(outage.error, "connection refused");
+  }
+}
+
 TEST_F(OutageLogTest, LearnsFromANeighborOfACrashBeforeTheFirstPoll) {
   silence_all_links({30, 50.5});
   EXPECT_EQ(explain_silence({30, 50.5}), Cause::kRelay);
@@ -230,7 +290,7 @@ TEST_F(OutageLogTest, ReturnOfAnIsolatedSiteRefutesItsFailure) {
   EXPECT_THAT(take_interrupted_calls(), ElementsAre(kCall));
   EXPECT_EQ(explain_silence({99.5, 120}), Cause::kUndecided);
   answer_polls(3);
-  EXPECT_THAT(log.take_outages(), ElementsAre(testing::Field(&Outage::is_refuted, true)));
+  EXPECT_THAT(log.take_outages(), ElementsAre(::testing::Field(&Outage::is_refuted, true)));
   EXPECT_EQ(explain_silence({99.5, 120}), Cause::kOther);
 }
 
@@ -247,7 +307,7 @@ TEST_F(OutageLogTest, RestartDuringAPauseOfTheMonitorListsNoCall) {
 TEST_F(OutageLogTest, FindsTheCrashOfAnEarlierProcess) {
   silence_all_links({20, 23});
   EXPECT_EQ(log.explain_failover(20.1), Cause::kRelay);
-  EXPECT_THAT(log.take_outages(), ElementsAre(testing::Field(&Outage::ended_at, 23)));
+  EXPECT_THAT(log.take_outages(), ElementsAre(::testing::Field(&Outage::ended_at, 23)));
 }
 
 TEST_F(OutageLogTest, FindsARestartThatWasShorterThanASilence) {

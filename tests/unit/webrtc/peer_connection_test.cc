@@ -132,6 +132,24 @@ TEST_F(PeerConnectionTest, NegotiatesTheMandatorySrtpProfile) {
   EXPECT_THAT(run_for(1ms), ElementsAre(1));
 }
 
+TEST_F(PeerConnectionTest, UplinkLossIsCountedWithoutTransportSequenceNumbers) {
+  Offer offer = make_offer({&opus, 111});
+  offer.extension_ids.transport_sequence = offer.sections[0].extension_ids.transport_sequence = 0;
+  connect(offer);
+  apply_offer(offer, {"0"});
+  const auto send_audio = [&](uint16_t sequence) {
+    send_media({false, 111, sequence, sequence * 960U, 1, {}, {}, kDeltaFrame});
+  };
+  // Of ten packets, one is lost and one is overtaken.
+  for (uint16_t index = 1; index <= 600; ++index) {
+    if (index > 500 || (index % 10 != 0 && index % 10 != 5)) send_audio(65'300 + index);
+    if (index <= 500 && index % 10 == 8) send_audio(65'300 + index - 3);
+    run_for(20ms);
+  }
+  EXPECT_NEAR(connection.get_uplink_loss().packet_count, 600, 25);
+  EXPECT_EQ(connection.get_uplink_loss().lost_count, 50);
+}
+
 TEST_F(PeerConnectionTest, MalformedPacketsAreCountedAndNotForwarded) {
   start_publishing({&vp8, 96});
   Bytes excess_padding = rtp::encode_packet({true, 96, 100, 0, 1, {}, {}, kKeyframe});
