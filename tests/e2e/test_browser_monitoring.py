@@ -1,6 +1,7 @@
 """A browser's home link and its gateway are hops in verdicts, traces and the call's history."""
 
 import contextlib
+import re
 import signal
 import time
 from typing import Any, Callable, Iterator
@@ -10,6 +11,7 @@ import pytest
 from chromium import read_text, start_browser, submit_text
 from harness.local_cluster import Cluster, wait_until
 from harness.network_namespace import NetworkNamespace
+from known_issue import check_correct_behavior, mark_known_issue
 from meeting_page import Meeting
 
 CALL = "standup"
@@ -149,6 +151,24 @@ def test_each_lossy_link_of_a_browser_is_named(
                     const { right } = trace.getBoundingClientRect();
                     return [...document.querySelectorAll(".tree .node")].every(
                         (node) => node.getBoundingClientRect().right <= right);"""))
+
+
+@mark_known_issue("TCP repairs the loss before the transport-wide numbers show it")
+def test_lossy_link_of_a_browser_that_uses_tcp_is_named(
+    namespace: NetworkNamespace, make_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = make_cluster(site_count=1, relays_per_site=1, replica_count=1, gateways_per_site=1)
+    host, port = cluster.read_nodes()[ANN_GATEWAY]["media_address"].split(":")
+    namespace.run_command(
+        "nft add table ip test ; add chain ip test input { type filter hook input priority 0 ; } ;"
+        f" add rule ip test input ip daddr {host} udp dport {port} drop")
+    with run_call(cluster, "site-0"):
+        namespace.run_command(f"nft add rule ip test input ip saddr {host} tcp sport {port}"
+                              " numgen inc mod 20 0 counter drop")
+        time.sleep(RECORDING_SECONDS)
+        assert re.search(r"packets \d\d", namespace.run_command("nft list ruleset"))
+        check_correct_behavior(any(
+            link.startswith("downlink") for link in list_blamed_links(list_verdicts(cluster))))
 
 
 def test_trace_of_two_browsers_on_one_gateway_has_no_relay(

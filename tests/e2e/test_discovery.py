@@ -18,6 +18,7 @@ import pytest
 import listcast
 from harness.local_cluster import Cluster, wait_until
 from harness.participant import Participant
+from known_issue import check_correct_behavior, mark_known_issue
 from media_load import MediaLoad, get_delivered_count
 from tls_gateways import (
     create_context,
@@ -202,6 +203,28 @@ def test_a_missed_key_rotation_strands_neither_a_member_nor_a_stale_url(
                     return revision == 3 and "bob" in ann.get_roster().members
 
                 wait_until(has_new_roster)
+
+
+@mark_known_issue("a URL alone could be a compromised gateway")
+def test_member_follows_a_missed_key_rotation_and_directory_move(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(site_count=1, replica_count=1, gateways_per_site=2)
+    start_with_tls(cluster)
+    options = {"urls": list_urls(cluster), "ca_file": get_certificate_file(cluster)}
+    with listcast.Context(**options, own_thread=False) as paused_context:
+        ann = listcast.Client(paused_context, cluster.create_token("call", "ann"))
+        ann.join().wait()
+        first_revision = ann.get_statistics().cluster_revision
+        rotate_directory_key(cluster)
+        [name] = cluster.read_nodes("directory")
+        assert cluster.stop_node(name) == 0
+        cluster.run_command("cluster", "move-directory", name, *cluster.allocate_hosts(1))
+        cluster.start_node(name)
+        wait_until(lambda: cluster.get_log_file(name).read_text().count("serves clients") == 2)
+        cluster.reload_nodes()
+        end_time = time.monotonic() + 2 * POLL_SECONDS
+        while time.monotonic() < end_time:
+            paused_context.process_events(0.01)
+        check_correct_behavior(ann.get_statistics().cluster_revision > first_revision)
 
 
 def test_a_url_alone_cannot_give_a_member_unknown_keys(

@@ -12,6 +12,7 @@ import pytest
 
 from harness.local_cluster import LISTCAST, TIMEOUT_SECONDS, start_process, wait_until
 from harness.participant import Participant
+from known_issue import check_correct_behavior, mark_known_issue
 
 ENCODERS = {
     "vp8": "-c:v libvpx -deadline realtime",
@@ -229,3 +230,16 @@ def test_recorder_fails_if_a_video_has_no_keyframe(cluster, stack, tmp_path):
     recorder.terminate()
     assert "no complete keyframe" in recorder.stdout.read()
     assert recorder.wait(TIMEOUT_SECONDS) == 1
+
+
+@mark_known_issue("the recorder holds the last frames to put them in order")
+def test_killed_recorder_has_written_its_last_second(cluster, stack, tmp_path):
+    path = tmp_path / "files" / "ann.mkv"
+    recorder = start_recorder(stack, cluster, tmp_path)
+    _, encoder = start_sender(stack, cluster, tmp_path, "ann", "vp8", 3)
+    assert encoder.wait(TIMEOUT_SECONDS) == 0
+    recorder.kill()
+    recorder.wait()
+    sample_count = len(decode_file(path, "-map", "0:a", "-ac", "1", "-ar", "8000", "-f", "u8"))
+    assert sample_count > 0
+    check_correct_behavior(sample_count > 2.9 * 8000)

@@ -8,6 +8,8 @@ import urllib.request
 
 import pytest
 
+from known_issue import check_correct_behavior, mark_known_issue
+
 OFFER = f"""v=0
 o=- 1 1 IN IP4 0.0.0.0
 s=-
@@ -113,3 +115,16 @@ def test_deletion_is_confirmed_only_once_the_leave_is_saved(stage):
         assert not finished
         assert deletion.result()[0] == 200
     assert [member["identity"] for member in list_members(cluster)] == ["b"]
+
+
+@mark_known_issue("WHIP has no way to move an encoder")
+def test_encoder_stays_a_member_after_a_drain(make_cluster):
+    cluster = make_cluster(site_count=1, replica_count=1, gateways_per_site=2)
+    cluster.start_all()
+    gateway = "site-0-gateway-0"
+    url = f"{cluster.get_gateway_url(gateway)}/v1/whip"
+    assert send_request("POST", url, cluster.create_token("stage", "a"), OFFER)[0] == 201
+    assert len(list_members(cluster)) == 1
+    assert cluster.stop_node(gateway) == 0
+    result = cluster.run_command("call", "show", "stage", "--json", exit_code=None)
+    check_correct_behavior(result.returncode == 0 and json.loads(result.stdout)["members"])

@@ -112,3 +112,21 @@ set_tests_properties(scenario.home-links.random-loss PROPERTIES
 add_test(NAME scenario.independent.degraded-relays.seed_3 COMMAND listcast-sim
   --scenario ${PROJECT_SOURCE_DIR}/scenarios/independent/degraded-relays.json --seed 3)
 set_tests_properties(scenario.independent.degraded-relays.seed_3 PROPERTIES LABELS scenario)
+
+# Open bugs (docs/known-issues.md). CHECK names an independent check that is expected to fail.
+function(listcast_add_known_issue_scenario stem)
+  cmake_parse_arguments(PARSE_ARGV 1 test "" "" CHECK)
+  list(TRANSFORM test_CHECK PREPEND --check=)
+  add_test(NAME scenario.known-issues.${stem} COMMAND /usr/bin/python3 -B
+    ${CMAKE_CURRENT_SOURCE_DIR}/expect_known_issue.py ${test_CHECK} -- $<TARGET_FILE:listcast-sim>
+    --scenario ${PROJECT_SOURCE_DIR}/scenarios/known-issues/${stem}.json ${test_UNPARSED_ARGUMENTS})
+  set_tests_properties(scenario.known-issues.${stem} PROPERTIES
+    LABELS scenario ENVIRONMENT PYTHONPATH=${PROJECT_SOURCE_DIR}/tools)
+endfunction()
+
+foreach(stem browser-rebinding direct-path-loss large-datagrams pause-during-drain site-loss-tail)
+  listcast_add_known_issue_scenario(${stem})
+endforeach()
+listcast_add_known_issue_scenario(full-site --relay-speed 0.022)
+listcast_add_known_issue_scenario(downlink-rate-fall CHECK "P5 delivery resumes")
+listcast_add_known_issue_scenario(site-loss-directory-burst CHECK "C4 relay failures")

@@ -1,4 +1,5 @@
 // A browser outlives the cores that serve it, so the order of its packets spans all of them.
+#include "tests/support/known_issue.h"
 #include "tests/unit/client/call_fixture.h"
 
 namespace listcast::client {
@@ -161,6 +162,18 @@ TEST_P(BrowserOrderTest, SenderThatDoesNotHearOfTheMoveIsDeliveredAgain) {
   run_call(1s);
   EXPECT_GT(browsers_[1].capture_times[sender.member_id], now() - 200ms);
   EXPECT_EQ(violation_count_, 0);
+}
+
+TEST_P(BrowserOrderTest, KnownIssueSenderThatReceivesNothingIsDeliveredAfterAMove) {
+  start_browsers();
+  Participant& sender = *browsers_[0].host;
+  sender.downlink.loss_ratio = 1;
+  browsers_[1].host->port.is_stopped = true;
+  resume_browser(browsers_[1], browsers_[1].host->site);
+  run_call(1500ms);
+  ASSERT_GT(browsers_[2].capture_times[sender.member_id], now() - 500ms);
+  testing::expect_known_issue(
+      [&] { EXPECT_GT(browsers_[1].capture_times[sender.member_id], now() - 500ms); });
 }
 
 }  // namespace

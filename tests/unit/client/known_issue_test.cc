@@ -108,5 +108,49 @@ TEST_P(ClientKnownIssueTest, DirectReceiverOfAMixedCallGetsLargeKeyframesFromAHo
   testing::expect_known_issue([&] { EXPECT_EQ(video.delivery_ratio, 1); });
 }
 
+TEST_P(ClientKnownIssueTest, MemberBehindASymmetricNatIsHeardInAFallback) {
+  add_participants(2, 2);
+  const SocketAddress& address = participants_[0].port.address;
+  const SocketAddress& peer = participants_[1].port.address;
+  // The mapping for the peer has another port than the one that the nodes see.
+  const SocketAddress mapping = address.with_port(address.port + 1);
+  network_.filter = [&, filter = network_.filter](testing::MemoryNetwork::Datagram datagram) {
+    if (datagram.source == address && datagram.destination == peer) {
+      participants_[0].nat_permissions[peer] = now();
+      datagram.source = mapping;
+    } else if (datagram.source == peer && datagram.destination == address) {
+      participants_[1].nat_permissions[address] = now();
+      return false;
+    } else if (datagram.source == peer && datagram.destination == mapping) {
+      participants_[1].nat_permissions[mapping] = now();
+      datagram.destination = address;
+    }
+    return filter(datagram);
+  };
+  start_call({});
+  measure_for(1s);
+  ASSERT_EQ(summarize_worst(kAudio).delivery_ratio, 1);
+  kill_all_relays();
+  measure_for(10s);
+  expect_gap_issue(kAudio, 5s);
+}
+
+TEST_P(ClientKnownIssueTest, ExitAfterALeaveInAPartitionLeavesNoVerdict) {
+  add_participants(3, 1);
+  start_call({});
+  Participant& leaver = participants_[0];
+  leaver.is_cut_off_from_relays = true;
+  leaver.core.leave(now());
+  run_for(400ms);
+  ASSERT_EQ(participants_[1].core.get_roster().members.size(), 2);
+  leaver.port.is_stopped = true;
+  leaver.is_cut_off_from_relays = false;
+  run_for(8s);
+  size_t verdict_count = 0;
+  for (Relay& relay : relays_)
+    verdict_count += relay.core->get_telemetry().list_verdicts(now()).size();
+  testing::expect_known_issue([&] { EXPECT_EQ(verdict_count, 0); });
+}
+
 }  // namespace
 }  // namespace listcast::client

@@ -1,6 +1,7 @@
 // The overlay splits into two parts of several sites, and every client keeps its relays.
 #include <gmock/gmock.h>
 
+#include "tests/support/known_issue.h"
 #include "tests/unit/client/call_fixture.h"
 
 namespace listcast::client {
@@ -79,6 +80,16 @@ TEST_P(OverlayPartitionTest, PausedPeerCausesNoDirectCopies) {
   participants_[1].port.is_stopped = false;
   for (int step = 0; step < 200; ++step, run_for(10ms))
     ASSERT_EQ(participants_[0].transport.mode, TransportMode::kRelay);
+}
+
+TEST_P(OverlayPartitionTest, KnownIssueAudioResumesWithinOneSecond) {
+  for (const size_t site : {0, 3}) add_participant(site);
+  start_call({});
+  set_partition(true);
+  measure_for(8s);
+  const FlowSummary audio = summarize_worst(kAudio);
+  ASSERT_GT(audio.delivery_ratio, 0.3);
+  testing::expect_known_issue([&] { EXPECT_LT(audio.longest_gap, 1s); });
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 // Backup files, what an online backup holds, and what members and tokens see of a restore.
+#include "tests/support/known_issue.h"
 #include "tests/unit/directory/restore_fixture.h"
 
 namespace listcast::directory {
@@ -269,6 +270,18 @@ TEST_F(BackupTest, DisksOfInterruptedRestoresAreOneTimeline) {
     snapshots[index] = {true, {installation.timeline_id}, installation.content};
     EXPECT_FALSE(has_common_timeline(snapshots));
   }
+}
+
+TEST_F(BackupTest, KnownIssueRestoreWithMembersKeepsALaterKick) {
+  start_cluster();
+  join("alice");
+  const std::string kicked_token = make_token("eve");
+  const Backup backup = take_backup();
+  kick_identity("eve");
+  ASSERT_EQ(try_join(kicked_token), RefusalReason::kInvalidToken);
+  restore_backup(backup, /*keeps_members=*/true);
+  const RefusalReason reason = try_join(kicked_token);
+  testing::expect_known_issue([&] { EXPECT_EQ(reason, RefusalReason::kInvalidToken); });
 }
 
 }  // namespace

@@ -238,6 +238,16 @@ TEST_F(AbandonedBackupTest, ReplacesNoChangeOfARecoveredMajority) {
   check_only_new_call_exists();
 }
 
+TEST_F(AbandonedBackupTest, KnownIssueTwoCurrentDisksOutvoteItAfterAReboot) {
+  start_cluster();
+  const StoredState backup = forget_peers(abandon_history());
+  cut_power(1);
+  restore_disk(0, backup);
+  start_node(1);
+  const bool has_majority = wait_until([&] { return is_available(1); }, 15s);
+  testing::expect_known_issue([&] { EXPECT_TRUE(has_majority); });
+}
+
 TEST_F(AbandonedBackupTest, StopsTheShardsIfAPeerRebootsToo) {
   start_cluster();
   const StoredState backup = forget_peers(abandon_history());

@@ -1,4 +1,5 @@
 // The events for the webhook: each saved change is reported at least once, and always alike.
+#include "tests/support/known_issue.h"
 #include "tests/unit/directory/restore_fixture.h"
 
 namespace listcast::directory {
@@ -627,6 +628,35 @@ TEST_P(RandomEventsTest, CopiesAreIdenticalAcrossPartitionsAndCrashes) {
   run_admin_request(0, {AdminRequest::Action::kEnd, "call"});
   run_for(10s);
   check_ended_calls();
+}
+
+TEST_F(EventsTest, KnownIssueMemberThatJoinedAfterTheBackupHasAnEnd) {
+  start_cluster();
+  const CallId call_id = join("alice").core->get_roster().call_id;
+  const Backup backup = take_backup();
+  join("bob");
+  run_for(5s);
+  ASSERT_THAT(describe_events(call_id), ElementsAre("alice joined", "bob joined"));
+  restore_backup(backup, /*keeps_members=*/false);
+  run_for(30s);
+  ASSERT_THAT(list_ends(), ::testing::Contains("alice lost"));
+  testing::expect_known_issue(
+      [&] { EXPECT_THAT(list_ends(), ::testing::Contains(::testing::StartsWith("bob"))); });
+}
+
+TEST_F(EventsTest, KnownIssueCrashedMemberIsNotBilledForItsSilence) {
+  start_cluster();
+  join("alice");
+  TestClient& bob = join("bob");
+  run_for(10s);
+  bob.port->is_stopped = true;
+  run_for(3min);
+  ASSERT_THAT(list_ends(), ElementsAre("bob left"));
+  const CallEvent& event = events.rbegin()->second;
+  // The interval between two polls is unknown time.
+  testing::expect_known_issue([&] {
+    EXPECT_LT(event.earliest_end_ms.value_or(event.time_ms) - event.start_ms.value_or(0), 30'000);
+  });
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 // The directory's promises while replicas crash, lose their disks and are partitioned.
 #include "link/format.h"
+#include "tests/support/known_issue.h"
 #include "tests/unit/directory/test_directory.h"
 
 namespace listcast::directory {
@@ -449,24 +450,31 @@ TEST_F(FaultTest, RestartedReplicasReachAMemberWhoseAddressChangedDuringItsJoin)
 }
 
 // The address that the proposer of the join has saved admits only that proposer.
-TEST_F(FaultTest, RestartedReplicaReachesAMemberBehindASymmetricNat) {
-  start_cluster();
-  const uint32_t nat_host = 0x0a000001;
-  should_drop = [&](Datagram datagram) {
-    const bool is_outbound = datagram.source.get_ipv4() == nat_host;
-    if (!is_outbound && datagram.destination.get_ipv4() != nat_host) return false;
-    const uint16_t public_port =
-        1000 + (is_outbound ? datagram.destination : datagram.source).get_ipv4() % 1000;
-    if (is_outbound) {
-      datagram.source.port = public_port;
-    } else if (std::exchange(datagram.destination.port, 1) != public_port) {
+class SymmetricNatTest : public FaultTest {
+ protected:
+  static constexpr uint32_t kNatHost = 0x0a000001;
+
+  SymmetricNatTest() {
+    start_cluster();
+    should_drop = [this](Datagram datagram) {
+      const bool is_outbound = datagram.source.get_ipv4() == kNatHost;
+      if (!is_outbound && datagram.destination.get_ipv4() != kNatHost) return false;
+      const uint16_t public_port =
+          1000 + (is_outbound ? datagram.destination : datagram.source).get_ipv4() % 1000;
+      if (is_outbound) {
+        datagram.source.port = public_port;
+      } else if (std::exchange(datagram.destination.port, 1) != public_port) {
+        return true;
+      }
+      network.deliver_after(network.delay, std::move(datagram));
       return true;
-    }
-    network.deliver_after(network.delay, std::move(datagram));
-    return true;
-  };
+    };
+  }
+};
+
+TEST_F(SymmetricNatTest, RestartedReplicaReachesAMemberBehindASymmetricNat) {
   TestClient& alice = join("alice");
-  ASSERT_EQ(alice.port->address.get_ipv4(), nat_host);
+  ASSERT_EQ(alice.port->address.get_ipv4(), kNatHost);
   join("bob");
   run_for(1s);
   kill_node(get_node(0));
@@ -486,6 +494,23 @@ TEST_F(FaultTest, RestartedReplicaReachesAMemberBehindASymmetricNat) {
   run_for(2s);
   ASSERT_EQ(kick("alice"), AdminResult::Status::kSaved);
   EXPECT_TRUE(wait_until([&] { return alice.removal.has_value(); }, 2s));
+}
+
+TEST_F(SymmetricNatTest, KnownIssueReplicaThatLostItsDiskReachesTheMember) {
+  TestClient& alice = join("alice");
+  ASSERT_EQ(alice.port->address.get_ipv4(), kNatHost);
+  join("bob");
+  run_for(1s);
+  erase_disk(get_node(1));
+  start_node(get_node(1));
+  ASSERT_TRUE(wait_until([&] { return is_available(get_node(1)); }, 5s));
+  kill_node(get_node(0));
+  ASSERT_EQ(run_admin_request(get_node(2), {AdminRequest::Action::kKick, "call", "bob"}).status,
+            AdminResult::Status::kSaved);
+  const auto has_applied_kick = [&] { return alice.list_identities().size() == 1; };
+  const bool is_in_time = wait_until(has_applied_kick, 2s);
+  ASSERT_TRUE(wait_until(has_applied_kick, 30s));
+  testing::expect_known_issue([&] { EXPECT_TRUE(is_in_time); });
 }
 
 TEST_F(FaultTest, MembersLearnOfAnEndThatWasAcceptedJustBeforeAllReplicasRestarted) {

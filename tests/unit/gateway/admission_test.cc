@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 
 #include "gateway/drain_pacer.h"
+#include "tests/support/known_issue.h"
 
 namespace listcast::gateway {
 namespace {
@@ -102,6 +103,15 @@ TEST_F(AdmissionTest, LeavesRoomForTheStandbysOfOneOtherGateway) {
     for (size_t index = 0; index < members_.size(); ++index, admission_.add_standby())
       ASSERT_FALSE(admission_.check_request(RequestClass::kStandby, 0)) << peer_count;
   }
+}
+
+TEST_F(AdmissionTest, KnownIssueMutedMembersThatBeginToSpeakKeepTheirAudio) {
+  const double speaking_load = member_load_;
+  member_load_ = speaking_load / 10;
+  offer_joins(60s, 20);
+  ASSERT_LT(get_load(), 1);
+  member_load_ = speaking_load;
+  testing::expect_known_issue([&] { EXPECT_LT(get_load(), kMaxAudioLoad); });
 }
 
 TEST_F(AdmissionTest, RefusesStandbysWithoutRoomButNoResumption) {

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "tests/support/known_issue.h"
 #include "tests/unit/gateway/gateway_fixture.h"
 
 namespace listcast::gateway {
@@ -59,6 +60,30 @@ TEST_P(GatewayCoreTest, LeavesReleaseEverySessionCallAndPort) {
     EXPECT_EQ(gateway.get_core().count_calls(), 0);
     EXPECT_EQ(gateway.count_cluster_ports(), idle_port_count);
   }
+}
+
+TEST_P(GatewayCoreTest, KnownIssueEndReachesACallWhoseGatewayAndRelaysLackTheDirectory) {
+  delivers_member_notices_ = true;
+  const std::vector browsers{&add_browser(0, "ended"), &add_browser(0, "ended")};
+  run_for(4s);
+  ASSERT_EQ(get_status(1).standby_count, 2);
+  // Only the standbys' gateway reaches the directory.
+  network_.filter = [this, filter = network_.filter](const auto& datagram) {
+    const uint32_t directory_host = directory_port_->address.get_ipv4();
+    const std::array hosts{datagram.source.get_ipv4(), datagram.destination.get_ipv4()};
+    return (std::ranges::count(hosts, directory_host) == 0 ||
+            std::ranges::count(hosts, kFirstGatewayHost + 1) > 0) &&
+           filter(datagram);
+  };
+  bool is_saved = false;
+  replica_->submit_admin_request(now(), {directory::AdminRequest::Action::kEnd, "ended"},
+                                 [&](const directory::AdminResult& result) {
+                                   is_saved =
+                                       result.status == directory::AdminResult::Status::kSaved;
+                                 });
+  run_for(5s);
+  ASSERT_TRUE(is_saved);
+  testing::expect_known_issue([&] { EXPECT_NE(browsers[0]->end_code, ""); });
 }
 
 // Joins without a message, and leaves when its WebSocket closes.

@@ -4,19 +4,22 @@
 
 #include <set>
 
+#include "tests/support/known_issue.h"
+
 namespace listcast::gateway {
 namespace {
 
 using telemetry::HopType;
 using telemetry::VerdictKind;
-using testing::ElementsAre;
-using testing::IsEmpty;
-using testing::Pair;
-using testing::UnorderedElementsAre;
+using ::testing::Contains;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::Pair;
+using ::testing::UnorderedElementsAre;
 
 constexpr CallId kCall{7};
 
-class GatewayTelemetryTest : public testing::Test {
+class GatewayTelemetryTest : public ::testing::Test {
  protected:
   GatewayTelemetryTest() { run_rounds(2); }
 
@@ -79,6 +82,28 @@ TEST_F(GatewayTelemetryTest, OverloadCausesNoVerdictOnAHomeLink) {
   run_rounds(6);
   EXPECT_THAT(list_verdicts(), UnorderedElementsAre(Pair(VerdictKind::kLoss, HopType::kRelay),
                                                     Pair(VerdictKind::kSlow, HopType::kRelay)));
+}
+
+// The browser's controller sheds video before the interface's drops have settled as gaps.
+TEST_F(GatewayTelemetryTest, KnownIssueFullInterfaceIsNoCongestionOfAHomeLink) {
+  gateway.interface_send_drop_count = 1;
+  run_rounds(2, [&] { browser.congestion_drop_count += 20; });
+  run_rounds(8, [&] {
+    browser.congestion_drop_count += 20;
+    browser.downlink.lost_count += 10;
+  });
+  ASSERT_THAT(list_verdicts(), Contains(Pair(VerdictKind::kLoss, HopType::kRelay)));
+  testing::expect_known_issue([&] { EXPECT_EQ(list_verdicts().size(), 1); });
+}
+
+TEST_F(GatewayTelemetryTest, KnownIssueOneHostDropExcusesOnlyOneLossOfALink) {
+  run_rounds(20, [&] {
+    ++gateway.overflow_count;
+    browser.uplink.lost_count += 10;
+  });
+  ASSERT_EQ(telemetry.list_hops(now, kCall).at(0).uplink.count.sent, 2100);
+  testing::expect_known_issue(
+      [&] { EXPECT_THAT(list_verdicts(), Contains(Pair(VerdictKind::kLoss, HopType::kUplink))); });
 }
 
 TEST_F(GatewayTelemetryTest, ShedVideoIsTheGatewaysLoss) {

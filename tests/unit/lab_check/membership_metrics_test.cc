@@ -1,4 +1,5 @@
 #include "recorded_run.h"
+#include "tests/support/known_issue.h"
 
 namespace listcast::lab::check {
 namespace {
@@ -158,6 +159,19 @@ TEST_F(MembershipMetricsTest, LeaveThatALateGeneratorRequestsAfterTheEndIsNoRemo
   EXPECT_EQ(measure_metric(kUnrequestedRemovalCount), 0);
   add_roster(20, 0, 4, {0, 1});
   EXPECT_EQ(measure_metric(kUnrequestedRemovalCount), 1);
+}
+
+// A browser repeats a join whose outcome is unknown at another gateway, within one request.
+TEST_F(RecordedRun, KnownIssueRepeatedAttemptOfABrowserIsNotChargedToAnEarlierRefusal) {
+  events.add_event(history::Participant{.participant = 3, .uses_webrtc = true});
+  events.add_event(history::Incarnation{3, 3, 0});
+  add_outcome(5.5, 3, add_request(5, 3, kJoin), kRefused);
+  const uint64_t request = add_request(6, 3, kJoin);
+  add_roster(7, 0, 4, {0, 1, 2, 3});
+  ASSERT_EQ(measure_metric(kRefusedJoinAppliedCount), 0);
+  add_outcome(9, 3, request, kSaved, 5);
+  events.add_event(history::Roster{convert_seconds(9), 3, kCallId, 5, {{3, 14}}});
+  testing::expect_known_issue([&] { EXPECT_EQ(measure_metric(kRefusedJoinAppliedCount), 0); });
 }
 
 }  // namespace

@@ -14,7 +14,7 @@ namespace listcast::lab::check {
 
 // Participant, incarnation, site, relay "rN" and replica "dN" share the index N. The member ID is
 // N + 10. All have joined by -4 s, and each sends 50 packets per second from -4 s to 30 s.
-class RecordedRun : public testing::Test {
+class RecordedRun : public ::testing::Test {
  protected:
   static constexpr uint64_t kCallId = 77;
   static constexpr int64_t kLinkDelayNs = 30 * kMillisecond;

@@ -3,12 +3,13 @@
 #include "base/random.h"
 #include "rtp/inbound_translator.h"
 #include "rtp/outbound_translator.h"
+#include "tests/support/known_issue.h"
 
 namespace listcast::rtp {
 namespace {
 
-using testing::Each;
-using testing::ElementsAre;
+using ::testing::Each;
+using ::testing::ElementsAre;
 
 const Bytes kVp8Keyframe = {0x10, 0x00};
 
@@ -96,7 +97,7 @@ TEST(Translator, RemovesPaddingAndOtherPayloadTypesWithoutGap) {
   chain.send_frame(3, 0, 1, {7}, 101);
   chain.send_frame(4, 3000);
   EXPECT_THAT(chain.list_values(&Packet::sequence), ElementsAre(1, 2));
-  EXPECT_THAT(chain.track_flags, Each(testing::Field(&PacketFlags::is_end_of_frame, true)));
+  EXPECT_THAT(chain.track_flags, Each(::testing::Field(&PacketFlags::is_end_of_frame, true)));
   EXPECT_EQ(chain.inbound.get_statistics().other_payload_type_count, 1U);
 }
 
@@ -317,7 +318,7 @@ TEST(Translator, OnlyAKeyframeRestartsASourceWithBFrames) {
     chain.send_frame(500, 0, 1, keyframe);
     EXPECT_THAT(chain.list_values(&Packet::sequence), ElementsAre(100, 101, 102, 103, 104));
     EXPECT_THAT(chain.list_values(&Packet::timestamp),
-                ElementsAre(0, 90'000, 45'000, 45'000, testing::Gt(90'000)));
+                ElementsAre(0, 90'000, 45'000, 45'000, ::testing::Gt(90'000)));
   }
 }
 
@@ -362,7 +363,8 @@ TEST(Translator, LeadingComfortNoiseOrDtmfDoesNotSelectThePayloadType) {
                        is_opus ? 111 : payload_type);
     }
     EXPECT_EQ(chain.played.size(), 100U);
-    EXPECT_THAT(chain.list_values(&Packet::payload), Each(testing::ElementsAreArray(opus_payload)));
+    EXPECT_THAT(chain.list_values(&Packet::payload),
+                Each(::testing::ElementsAreArray(opus_payload)));
   }
 }
 
@@ -382,6 +384,26 @@ TEST(Translator, InputThatAPausedBridgeHasLostLeavesAGap) {
   for (const uint16_t sequence : {1, 2, 500}) send_frame(sequence);
   chain.advance_time(1s);
   EXPECT_THAT(chain.list_values(&Packet::sequence), ElementsAre(0, 1, 2, 500));
+}
+
+TEST(Translator, KnownIssueLossOfThousandsOfPacketsLeavesAGap) {
+  Chain chain("opus");
+  chain.send_frame(0, 0);
+  chain.advance_time(4000 * 20ms);
+  for (const uint16_t sequence : {4000, 4001}) chain.send_frame(sequence, sequence * 960);
+  chain.advance_time(1s);
+  const std::vector<uint16_t> sequences = chain.list_values(&Packet::sequence);
+  ASSERT_EQ(sequences.size(), 3);
+  testing::expect_known_issue([&] { EXPECT_GT(sequences[1], 1); });
+}
+
+TEST(StreamRewriterTest, KnownIssueRestartWithTheSameSsrcLeavesNoGap) {
+  StreamRewriter rewriter(48'000);
+  const TimePoint now{100s};
+  rewriter.rewrite_packet(now, {.sequence = 7, .timestamp = 0, .ssrc = 1});
+  const Packet packet =
+      rewriter.rewrite_packet(now + 1s, {.sequence = 507, .timestamp = 900'000'000, .ssrc = 1});
+  testing::expect_known_issue([&] { EXPECT_EQ(packet.sequence, 8); });
 }
 
 }  // namespace
