@@ -114,7 +114,7 @@ void MemberRecording::record_packet(TimePoint now, Stream& stream, const PacketV
     return;
   }
   if (const auto content = rtp::parse_rtcp(datagrams->rtcp); content && content->sender_report)
-    stream.output.add_report(packet.track_id, *content->sender_report);
+    timeline_.add_report(stream.output, packet.track_id, *content->sender_report);
   if (const std::optional<rtp::Packet> media = rtp::parse_packet(datagrams->rtp)) {
     if (!stream.has_frames && !stream.undecodable_time) stream.undecodable_time = now;
     add_frame(stream, stream.assembler.add_packet(now, *media));

@@ -1,6 +1,7 @@
 #include "record/member_timeline.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "record/opus_packet.h"
 
@@ -45,15 +46,19 @@ void MemberTimeline::Stream::add_frame(AssembledFrame frame) {
   frames_.push_back({unwrap_timestamp(frame.timestamp), std::move(frame)});
 }
 
-void MemberTimeline::Stream::add_report(uint8_t track_id, const rtp::SenderReport& report) {
-  alignment_.clock.add_report(
-      track_id, convert_ntp_time(report.ntp_time) - unwrap_timestamp(report.timestamp));
-}
-
 Duration MemberTimeline::Stream::unwrap_timestamp(uint32_t timestamp) {
   const int64_t previous = last_timestamp_.value_or(timestamp);
   last_timestamp_ = previous + static_cast<int32_t>(timestamp - static_cast<uint32_t>(previous));
   return from_seconds(static_cast<double>(*last_timestamp_) / codec_.clock_rate);
+}
+
+void MemberTimeline::add_report(Stream& stream, uint8_t track_id, const rtp::SenderReport& report) {
+  StreamClock& clock = stream.alignment_.clock;
+  const Stream* previous = std::exchange(reporting_stream_, &stream);
+  if (previous != nullptr && !clock.get_sender_offset())
+    clock.inherit_clock_steps(previous->alignment_.clock);
+  clock.add_report(track_id,
+                   convert_ntp_time(report.ntp_time) - stream.unwrap_timestamp(report.timestamp));
 }
 
 void MemberTimeline::reset_clocks() {

@@ -21,7 +21,6 @@ class MemberTimeline {
 
     // An audio frame has to be valid Opus.
     void add_frame(AssembledFrame frame);
-    void add_report(uint8_t track_id, const rtp::SenderReport& report);
     const std::string& get_label() const { return label_; }
 
    private:
@@ -60,6 +59,7 @@ class MemberTimeline {
   Stream& add_stream(const rtp::Codec& codec, std::string label) {
     return streams_.emplace_back(codec, std::move(label));
   }
+  void add_report(Stream& stream, uint8_t track_id, const rtp::SenderReport& report);
   // Later frames may be of another clock.
   void reset_clocks();
   // Returns the frames that had arrived by `arrival_time`, in decoding order, apart from those that
@@ -78,6 +78,8 @@ class MemberTimeline {
   void release_frames(TimePoint arrival_time);
 
   std::list<Stream> streams_;
+  // The stream of the last report.
+  const Stream* reporting_stream_ = nullptr;
   // Added to the sender's wall time, it gives the local time.
   std::optional<Duration> clock_offset_;
   std::optional<TimePoint> start_time_;

@@ -227,17 +227,26 @@ TEST_F(MemberRecordingTest, JitterOfReportsCutsNoAudio) {
   EXPECT_LT(audio_times_.rbegin()->second - 20ms * std::ssize(audio_times_), 100ms);
 }
 
-TEST_F(MemberRecordingTest, StepsOfTheSendersClockCutNoAudio) {
+TEST_F(MemberRecordingTest, StepsOfTheSendersClockMoveNoFrame) {
+  video_delay_ = 1500ms;
   join_call(0, 1000h);
-  for (const Duration step : {Duration(0s), Duration(1h), Duration(-2s), Duration(-1h)}) {
+  for (const std::chrono::seconds step : {0s, 3600s, -2s, 20s, -3600s, -5s, 1s}) {
     clock_offset_ += step;
-    run_for(3s);
-    video_times_.clear();
-    run_for(3s);
-    EXPECT_LT(find_largest_skew(), 30ms);
+    run_for(5s);
   }
   expect_complete_audio();
+  EXPECT_LT(find_largest_skew(), 30ms);
   EXPECT_LT(audio_times_.rbegin()->second - 20ms * std::ssize(audio_times_), 100ms);
+}
+
+TEST_F(MemberRecordingTest, StreamThatBeginsAfterAStepOfTheSendersClockIsInSync) {
+  join_call(0, 1000h);
+  run_for(3s, /*sends_audio=*/false);
+  clock_offset_ += 3s;
+  run_for(3s, /*sends_audio=*/false);
+  run_for(5s);
+  EXPECT_GT(audio_times_.size(), 150);
+  EXPECT_LT(find_largest_skew(), 30ms);
 }
 
 TEST_F(MemberRecordingTest, ArrivalTimesAlignStreamsWhoseReportsAreOfDifferentClocks) {
