@@ -68,9 +68,9 @@ WebhookTarget::WebhookTarget(WebhookConfig config, cluster::TokenKey token_key)
   }
 }
 
-void WebhookTarget::post_bodies(const Bodies& bodies, size_t index, const std::string& error,
-                                const http::AsyncClient::ErrorHandler& finish_request) {
-  if (index == bodies->size()) return finish_request(error);
+void WebhookTarget::post_bodies(const Bodies& bodies, size_t index, const Result& result,
+                                const std::function<void(const Result&)>& finish_request) {
+  if (index == bodies->size()) return finish_request(result);
   const std::string& body = (*bodies)[index];
   const WallTime now = io::read_wall_clock();
   http::HeaderFields fields =
@@ -79,14 +79,15 @@ void WebhookTarget::post_bodies(const Bodies& bodies, size_t index, const std::s
                                {"Authorization", auth::create_webhook_token(token_key_, body, now)}}
           : sign_webhook(config_.keys, body, now);
   const auto handle_status = [=, this](int status) {
-    post_bodies(bodies, is_receiver_unavailable(status) ? bodies->size() : index + 1,
-                status / 100 == 2 ? error : fmt::format("status {}", status), finish_request);
+    const Result failure{fmt::format("status {}", status), !is_receiver_unavailable(status)};
+    if (!failure.is_rejection) return finish_request(failure);
+    post_bodies(bodies, index + 1, status / 100 == 2 ? result : failure, finish_request);
   };
   try {
     client_->post_body(config_.url, std::move(fields), body, kRequestTimeout, handle_status,
-                       finish_request);
+                       [finish_request](const std::string& error) { finish_request({error}); });
   } catch (const std::system_error& failure) {
-    finish_request(failure.what());
+    finish_request({failure.what()});
   }
 }
 
@@ -122,7 +123,7 @@ void WebhookSender::exchange_batches(TimePoint now, directory::Replica& replica,
 
 void WebhookSender::finish_request(TimePoint now, Request& request, directory::Replica& replica,
                                    WebhookStatus& status) {
-  const std::string error = request.result.get();
+  const auto [error, is_rejection] = request.result.get();
   if (error.empty()) {
     replica.finish_events(now, request.batch, /*is_delivered=*/true);
     if (!status.error.empty()) spdlog::info("the webhook accepts events again");
@@ -134,6 +135,8 @@ void WebhookSender::finish_request(TimePoint now, Request& request, directory::R
     replica.defer_events(now, request.batch);
     if (status.error.empty()) spdlog::warn("the webhook fails, so events are kept: {}", error);
     ++status.failed_request_count;
+    // The delay of each rejected register grows, and would otherwise add to that of the others.
+    if (is_rejection && request.pacer == &repetitions_) repetitions_.retry_delay = {};
     request.pacer->retry_delay = directory::extend_retry_delay(request.pacer->retry_delay);
     request.pacer->request_time = now + request.pacer->retry_delay;
   }
@@ -157,12 +160,13 @@ void WebhookSender::start_request(directory::EventBatch batch, Pacer& pacer) {
     for (const directory::CallEvent& event : batch.events)
       bodies->push_back(serialize_events({&event, 1}));
   }
-  const auto promise = std::make_shared<std::promise<std::string>>();
+  const auto promise = std::make_shared<std::promise<WebhookTarget::Result>>();
   requests_.push_back({std::move(batch), &pacer, target_, promise->get_future()});
-  target_->post_bodies(bodies, 0, "", [&loop = loop_, promise](const std::string& error) {
-    promise->set_value(error);
-    loop.post([] {});
-  });
+  target_->post_bodies(bodies, 0, {},
+                       [&loop = loop_, promise](const WebhookTarget::Result& result) {
+                         promise->set_value(result);
+                         loop.post([] {});
+                       });
 }
 
 }  // namespace listcast::backend

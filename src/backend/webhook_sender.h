@@ -25,16 +25,23 @@ class WebhookTarget {
  public:
   using Bodies = std::shared_ptr<const std::vector<std::string>>;
 
+  struct Result {
+    // Of the last body that has failed, if any.
+    std::string error;
+    // Whether the receiver has answered that, and may accept other events.
+    bool is_rejection = false;
+  };
+
   // Throws std::runtime_error if the CA file cannot be loaded.
   WebhookTarget(WebhookConfig config, cluster::TokenKey token_key);
   ~WebhookTarget() { client_->stop(); }
 
   const WebhookConfig& get_config() const { return config_; }
   // Posts the bodies from `index` on, in order, also after one that the receiver rejects. Then
-  // calls `finish_request` with the last error, which is `error` at first. It also runs on the
+  // calls `finish_request` with `result`, unless one fails. It also runs on the
   // client's thread.
-  void post_bodies(const Bodies& bodies, size_t index, const std::string& error,
-                   const http::AsyncClient::ErrorHandler& finish_request);
+  void post_bodies(const Bodies& bodies, size_t index, const Result& result,
+                   const std::function<void(const Result&)>& finish_request);
 
  private:
   const WebhookConfig config_;
@@ -69,8 +76,7 @@ class WebhookSender {
     directory::EventBatch batch;
     Pacer* pacer = nullptr;
     std::shared_ptr<WebhookTarget> target;
-    // The error, or an empty string.
-    std::future<std::string> result;
+    std::future<WebhookTarget::Result> result;
   };
 
   void finish_request(TimePoint now, Request& request, directory::Replica& replica,

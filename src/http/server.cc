@@ -30,6 +30,8 @@ using asio::awaitable;
 using asio::use_awaitable;
 
 constexpr int kUpgradeStatus = 101;
+// A client that closes sooner has only shut down its sending side, and waits for the response.
+constexpr std::chrono::milliseconds kMinClientTimeout{250};
 constexpr size_t kResponseBytesPerTimeout = 1024 * 1024;
 // Keeps the event loop from spinning while the process has no free file descriptor.
 constexpr std::chrono::milliseconds kAcceptRetryDelay{10};
@@ -235,10 +237,12 @@ class Server::Implementation {
     if (handler != nullptr && entry.execution == Execution::kEventLoop)
       co_return (*handler)(request);
     // After a pause of this process, the client may have sent this change and later ones elsewhere.
-    if (entry.route.method != Method::kGet) check_peer(connection);
     const std::chrono::milliseconds age = connection.stream.read_input_age();
-    if (age > options_.request_timeout)
+    if (age > options_.request_timeout ||
+        (age > kMinClientTimeout && entry.route.method != Method::kGet &&
+         connection.stream.has_peer_closed())) {
       throw HttpError(503, fmt::format("the request has waited for {} ms", age.count()));
+    }
     if (entry.pending_request_count >= options_.max_pending_request_count) {
       throw HttpError(503, fmt::format("{} requests for {} are already pending",
                                        entry.pending_request_count, entry.route.pattern));

@@ -187,8 +187,9 @@ TEST(PausedServerTest, RunsNoChangeThatItsClientHasAbandonedOrThatIsOlderThanThe
   constexpr std::string_view kChange = "POST /change HTTP/1.1\r\n\r\n";
   const RawConnection old(server.get_port());
   old.send_text(kChange);
-  std::this_thread::sleep_for(1200ms);
+  std::this_thread::sleep_for(700ms);
   RawConnection(server.get_port()).send_text(kChange);
+  std::this_thread::sleep_for(500ms);
   pause_end.release();
   EXPECT_EQ(old.receive_status(), 503);
   const RawConnection current(server.get_port());
