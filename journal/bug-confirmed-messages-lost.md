@@ -55,11 +55,13 @@ Ids that would go back start a new range (bug 3), and an invalid or oversized pa
 ## Tests
 
 `data_property_test.cc`, `data_test.cc`, `livekit_data_test.cc`, `web/test/data_messages.test.ts`, `test_python_events.py`, and `tests/e2e/test_data_messages.py`. The last runs two pages, `rtc-node`, the SDK and the backend
-through drains, kills, stalls, a reverted handover and slow receivers.
+through drains, kills, stalls, a reverted handover and slow receivers. The property test passes 800 of 800 cases. One run with a page, gateways and relays of 0.6.0, whose gateways were upgraded under load, lost and repeated nothing.
 
 ## Cost
 
 - A recipient that falls silent stalls a LiveKit sender once for 2 s instead of 0.3 s.
+- Measured with `measure_livekit.py` on an overloaded machine, two alternating runs each: 2,000 messages of 10 bytes from `rtc-node` take 3.4 to 4.7 s, against 2.9 to 3.2 s in 0.6.0, and 300 kB at 5% loss
+  1.15 s against 0.63 s. Neither was traced. Messages of 15 kB, broadcasts and 1 MB take as long as before.
 - An endpoint gets at most 96 KiB per round trip. A page sends about 600 kB per second after a burst of 1.2 MB; the first version had no burst, and took 2 s for 1 MiB.
 - `SendData` fails if any recipient lacks the message, also one that has crashed and is still listed.
 - A Python client keeps a left sender's queued reliable messages.

@@ -17,7 +17,7 @@ set_tests_properties(e2e.copy_count PROPERTIES RUN_SERIAL TRUE)
 set_tests_properties(e2e.browser e2e.browser_failover e2e.browser_media e2e.browser_moves
   PROPERTIES PROCESSORS 6)
 # Several WebRTC stacks encode, and the faults have limits on the wall clock.
-set_tests_properties(e2e.livekit e2e.livekit_faults PROPERTIES PROCESSORS 8)
+set_tests_properties(e2e.data_messages e2e.livekit e2e.livekit_faults PROPERTIES PROCESSORS 8)
 # It has limits of 1 and 2 s on the wall clock, and a busy host stalls the browsers' encoders.
 set_tests_properties(e2e.browser_promises PROPERTIES RUN_SERIAL TRUE)
 # A gateway that lacks CPU time sheds video.
