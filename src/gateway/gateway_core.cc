@@ -198,7 +198,8 @@ GatewayStatus GatewayCore::get_status() const {
       .limit_utilization = resources_->admission.get_limit_utilization(connection_share),
       .overload = resources_->admission.find_overload(),
       .admits_joins =
-          connection_share < 1 && !resources_->admission.check_request(RequestClass::kJoin, 0)};
+          connection_share < 1 && !resources_->admission.check_request(RequestClass::kJoin, 0),
+      .is_isolated = resources_->health.is_isolated()};
   for (const auto& [id, session] : sessions_) {
     status.member_count += session->is_member();
     status.standby_count += session->is_standby();

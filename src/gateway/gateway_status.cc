@@ -23,6 +23,7 @@ GatewayStatus combine_statuses(std::span<const GatewayStatus> statuses) {
     total.load.utilization += status.load.utilization;
     total.limit_utilization += status.limit_utilization;
     if (!total.overload) total.overload = status.overload;
+    total.is_isolated |= status.is_isolated;
     total.admits_joins |= status.admits_joins;
     total.update_time = std::min(total.update_time, status.update_time);
   }
@@ -41,7 +42,9 @@ std::optional<std::string> find_problem(const GatewayStatus& status) {
 }
 
 nlohmann::json describe_status(const GatewayStatus& status) {
-  const std::optional<std::string> problem = find_problem(status);
+  std::optional<std::string> problem = find_problem(status);
+  // /readyz omits it, or a failure of all relays would take every gateway from a load balancer.
+  if (!problem && status.is_isolated) problem = "no relay answers";
   const GatewayConfig& config = *status.config;
   nlohmann::json description = {
       {"name", config.node.name},
@@ -49,6 +52,7 @@ nlohmann::json describe_status(const GatewayStatus& status) {
       {"ready", !problem},
       {"problem", problem ? nlohmann::json(*problem) : nullptr},
       {"draining", status.is_draining},
+      {"isolated", status.is_isolated},
       {"member_count", status.member_count},
       {"standby_count", status.standby_count},
       {"utilization", status.limit_utilization},

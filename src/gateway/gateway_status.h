@@ -29,6 +29,8 @@ struct GatewayStatus {
   // Why the gateway sheds video or delays audio.
   std::optional<std::string> overload;
   bool admits_joins = true;
+  // No relay answers it.
+  bool is_isolated = false;
   // When the thread made this copy. Of a gateway, the oldest.
   TimePoint update_time;
 };

@@ -18,10 +18,13 @@ class HealthMonitor {
 
   // A browser's datagram has waited for `delay`.
   void note_read_delay(Duration delay) { max_delay_ = std::max(max_delay_, delay); }
-  // Call it every kTickInterval. It pings a relay while the thread `has_browsers`.
+  // Call it every kTickInterval. It pings a relay while the thread `has_browsers`, and after they
+  // have left for lack of a relay, until one answers.
   void handle_tick(TimePoint now, const GatewayConfig& config, bool has_browsers);
 
   Health get_health(TimePoint now) const;
+  // Whether no relay has answered for as long as a link needs to count as dead.
+  bool is_isolated() const;
 
  private:
   void measure_delay(TimePoint now);
@@ -29,7 +32,7 @@ class HealthMonitor {
 
   Host& host_;
   Random& random_;
-  // Null without browsers.
+  // Null while it sends no pings.
   std::unique_ptr<ClusterPort> port_;
   // The first relay that has answered since the latest silence.
   std::optional<SocketAddress> relay_;

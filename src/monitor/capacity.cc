@@ -63,7 +63,8 @@ json describe_ratio(const std::optional<double>& ratio) {
 }  // namespace
 
 std::optional<NodeLoad> read_node_load(const json& status) {
-  if (!status.is_object() || status.value("draining", false)) return std::nullopt;
+  if (!status.is_object() || status.value("draining", false) || status.value("isolated", false))
+    return std::nullopt;
   // A node that does not say counts as one processor of its own.
   NodeLoad load{status.value("name", ""), status.value("utilization", 0.0),
                 status.value("processor_count", 1.0),

@@ -27,7 +27,7 @@ struct NodeLoad {
   std::optional<io::CpuQuota> cpu_quota;
 };
 
-// Reads a node's /v1/status. Returns nothing if that is null, or if the node drains.
+// Reads a node's /v1/status. Returns nothing if that is null, or if the node drains or is isolated.
 std::optional<NodeLoad> read_node_load(const nlohmann::json& status);
 
 // Of one site's relays, or of its gateways.

@@ -1,6 +1,8 @@
 // The verdicts of gateways whose browsers run on faulty links.
 #include <gmock/gmock.h>
 
+#include <nlohmann/json.hpp>
+
 #include "io/clock.h"
 #include "tests/support/known_issue.h"
 #include "tests/unit/gateway/gateway_fixture.h"
@@ -59,13 +61,10 @@ class BrowserVerdictTest : public GatewayFixture {
     return verdicts;
   }
 
-  void expect_unreported_isolation() {
-    sample_for(kAttributionTimeout);
+  bool is_first_gateway_ready() {
     GatewayStatus status = gateways_[0].get_core().get_status();
-    ASSERT_GT(drop_count_, 0);
-    status.update_time = io::read_clock();
-    testing::expect_known_issue(
-        [&] { EXPECT_TRUE(find_problem(status) || !list_verdicts().empty()); });
+    status.update_time = io::read_clock() + 1h;
+    return describe_status(status).at("ready");
   }
 
   std::array<GatewayTelemetry, 2> telemetries_;
@@ -92,14 +91,21 @@ TEST_P(BrowserVerdictTest, DeadUplinkIsNoDeadDownlink) {
   EXPECT_THAT(list_verdicts(), ElementsAre(Pair(VerdictKind::kUnreachable, HopType::kUplink)));
 }
 
-TEST_P(BrowserVerdictTest, KnownIssueGatewayWithoutRelaysIsReported) {
+TEST_P(BrowserVerdictTest, GatewayWithoutRelaysIsNotReadyUntilOneAnswers) {
   start_browsers();
-  drop_datagrams([](const Datagram& datagram) {
+  const TimePoint heal_time = now() + 20s;
+  drop_datagrams([&](const Datagram& datagram) {
     const auto [low, high] =
         std::minmax({datagram.source.get_ipv4(), datagram.destination.get_ipv4()});
-    return high == kFirstGatewayHost && low != high;
+    return high == kFirstGatewayHost && low != high && now() < heal_time;
   });
-  expect_unreported_isolation();
+  run_for(1s);
+  EXPECT_TRUE(is_first_gateway_ready());
+  for (MemoryBrowser& browser : browsers_) browser.session.leave_call(now());
+  run_for(18s);
+  EXPECT_FALSE(is_first_gateway_ready());
+  run_for(3s);
+  EXPECT_TRUE(is_first_gateway_ready());
 }
 
 TEST_P(BrowserVerdictTest, KnownIssueGatewayThatNoBrowserReachesIsReported) {
@@ -108,8 +114,10 @@ TEST_P(BrowserVerdictTest, KnownIssueGatewayThatNoBrowserReachesIsReported) {
     return datagram.source.get_ipv4() >= kFirstBrowserHost &&
            datagram.destination.get_ipv4() == kFirstGatewayHost;
   });
-  expect_unreported_isolation();
-  EXPECT_EQ(gateways_[1].get_core().get_status().member_count, 2);
+  sample_for(kAttributionTimeout);
+  ASSERT_EQ(gateways_[1].get_core().get_status().member_count, 2);
+  testing::expect_known_issue(
+      [&] { EXPECT_TRUE(!is_first_gateway_ready() || !list_verdicts().empty()); });
 }
 
 TEST_P(BrowserVerdictTest, KnownIssueDownlinkThatDropsAVideoFromItsStartIsLossy) {

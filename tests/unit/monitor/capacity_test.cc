@@ -73,6 +73,7 @@ TEST(CapacityTest, NodesShareOnlyTheirAllowedCpusAndTheirQuotas) {
 
 TEST(CapacityTest, DrainingNodeHasNoLoad) {
   EXPECT_FALSE(read_node_load({{"name", "g0"}, {"draining", true}}));
+  EXPECT_FALSE(read_node_load({{"name", "g0"}, {"isolated", true}}));
   EXPECT_FALSE(read_node_load(nullptr));
 }
 
