@@ -327,7 +327,8 @@ TokenResult verify_token(const std::vector<cluster::TokenKey>& keys, std::string
       throw TokenError(describe_name_rule("token claims 'call' and 'sub'"));
     check_lifetime(claims, now, max_lifetime);
     if (claims.expiry <= now)
-      return {.error = describe_expiry(claims.expiry, now), .is_expired = true};
+      return {
+          .error = describe_expiry(claims.expiry, now), .is_expired = true, .key_index = key_index};
     return {.claims = std::move(claims), .key_index = key_index};
   } catch (const TokenError& error) {
     return {.error = error.what()};

@@ -51,7 +51,7 @@ struct TokenResult {
   std::string error;
   // Whether expiry is the only defect.
   bool is_expired = false;
-  // With the `claims` of verify_token: the index of the key that signed the token.
+  // With the `claims` or `is_expired` of verify_token: the index of the key that signed the token.
   size_t key_index = 0;
 };
 

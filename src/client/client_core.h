@@ -46,6 +46,7 @@ struct ClientOptions {
   // See membership::JoinParameters.
   uint64_t clock_id = 0;
   uint64_t join_order = 0;
+  std::optional<membership::Predecessor> predecessor;
   // Whether the driver calls ClientCore::take_peer_data.
   bool exchanges_peer_data = false;
   // The most that the client sends over any 2 s while it has to send direct copies.

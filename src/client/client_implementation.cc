@@ -150,7 +150,7 @@ RequestId ClientCore::Implementation::join(TimePoint now) {
   const membership::RequestId id = current_->directory.join(
       now, {options_.token, current_->media_session->get_public_key(),
             current_->media_session->get_locators(), settings.source_filter, options_.clock_id,
-            options_.join_order});
+            options_.join_order, options_.predecessor});
   return track_request(*current_, id, RequestKind::kJoin, options_.token);
 }
 

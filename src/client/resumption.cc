@@ -31,6 +31,12 @@ proto::ResumptionState parse_state(const std::string& bytes) {
   return state;
 }
 
+membership::Roster read_roster(const proto::ResumptionState& state) {
+  auto roster = membership::parse_signed_roster(as_bytes(state.signed_roster()));
+  if (!roster) throw std::invalid_argument("the resumption state has no valid roster");
+  return std::move(*roster);
+}
+
 void encode_settings(const ClientSettings& settings, proto::ResumptionState& state) {
   state.set_is_include_filter(settings.source_filter.mode ==
                               membership::SourceFilter::Mode::kInclude);
@@ -89,10 +95,16 @@ membership::MemberCredentials read_resumption_credentials(const std::string& byt
   return read_credentials(state, state.epoch());
 }
 
+membership::Predecessor read_predecessor(const std::string& bytes) {
+  const proto::ResumptionState state = parse_state(bytes);
+  const membership::Roster roster = read_roster(state);
+  const membership::Member* member = roster.find_member(MemberId{state.member_id()});
+  if (member == nullptr) throw std::invalid_argument("the resumption state lacks its member");
+  return {state.secret_id(), member->profile};
+}
+
 uint64_t read_resumption_call_id(const std::string& state) {
-  const auto roster = membership::parse_signed_roster(as_bytes(parse_state(state).signed_roster()));
-  if (!roster) throw std::invalid_argument("the resumption state has no valid roster");
-  return to_integer(roster->call_id);
+  return to_integer(read_roster(parse_state(state)).call_id);
 }
 
 std::string ClientCore::Implementation::export_state() const {

@@ -377,6 +377,7 @@ void CallRecord::remove_member(MemberId id, RemovalReason reason) {
     *departure.mutable_token() = secret->token();
   departure.set_member_id(to_integer(id));
   departure.set_reason(to_integer(reason));
+  if (membership::allows_rejoin(reason)) departure.set_rejoin_token_hash(secret->token_hash());
   if (reason != RemovalReason::kLeft) {
     proto::MemberSecret& removed = *departure.mutable_removed_member();
     removed.set_member_id(secret->member_id());

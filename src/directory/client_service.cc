@@ -53,6 +53,13 @@ void set_join_times(const ClusterClock& clock, const ClientSession& client,
   operation.send_time_us = request.send_time_us() != 0 ? request.send_time_us() : INT64_MAX;
 }
 
+bool read_profile(const membership::proto::Request& request, Operation& operation) {
+  std::optional<ProfileUpdate> update = membership::decode_profile_update(request.profile());
+  if (!update) return false;
+  operation.update = std::make_shared<RoomUpdate>(RoomUpdate{{.profile = std::move(*update)}});
+  return true;
+}
+
 // Returns nothing unless the call has `incarnation` as a member or as a departure.
 std::optional<uint32_t> find_identity_hash(Shard& shard, const std::string& call_name,
                                            uint64_t incarnation) {
@@ -290,7 +297,11 @@ std::optional<ClientService::Refusal> ClientService::read_token(const Request& r
     return Refusal{RefusalReason::kInvalidToken, "token names another call"};
   }
   operation.identity_hash = static_cast<uint32_t>(hash_identity(claims->identity));
-  if (token.is_expired) return Refusal{RefusalReason::kExpiredToken, token.error};
+  if (token.is_expired) {
+    if (request.kind() != Request::JOIN || request.previous_incarnation() == 0)
+      return Refusal{RefusalReason::kExpiredToken, token.error};
+    operation.previous_incarnation = request.previous_incarnation();
+  }
   operation.member.identity = claims->identity;
   operation.member.grants = claims->grants;
   operation.member.profile = claims->profile;
@@ -364,6 +375,8 @@ std::optional<ClientService::Refusal> ClientService::build_operation(const Reque
       if (context_.now < join_refusal_end_) return make_pause_refusal();
       operation.member.public_key = *public_key;
       operation.kind = Kind::kJoin;
+      if (request.has_profile() && !read_profile(request, operation))
+        return make_invalid("profile texts");
       return check_token();
     }
     case Request::REFRESH_TOKEN:
@@ -380,11 +393,9 @@ std::optional<ClientService::Refusal> ClientService::build_operation(const Reque
       return check_token();
     }
     case Request::UPDATE_PROFILE: {
-      std::optional<ProfileUpdate> update = membership::decode_profile_update(request.profile());
-      if (!update) return make_invalid("profile texts");
+      if (!read_profile(request, operation)) return make_invalid("profile texts");
       operation.kind = Kind::kUpdateProfile;
       operation.profile_sequence = request.sequence();
-      operation.update = std::make_shared<RoomUpdate>(RoomUpdate{{.profile = std::move(*update)}});
       return std::nullopt;
     }
     case Request::SET_LOCATORS:

@@ -72,9 +72,11 @@ uint32_t get_max_join_count(Duration duration) {
 
 proto::Departure& add_departure(proto::CallValue& value, uint64_t incarnation,
                                 uint32_t identity_hash, uint64_t version) {
-  // Only the latest removals keep an address, which bounds the value's size.
-  if (const int index = value.departures_size() - int{kMaxCallSize}; index >= 0)
+  // Only the latest removals keep an address and a token's hash, which bounds the value's size.
+  if (const int index = value.departures_size() - int{kMaxCallSize}; index >= 0) {
     value.mutable_departures(index)->clear_removed_member();
+    value.mutable_departures(index)->clear_rejoin_token_hash();
+  }
   proto::Departure& departure = *value.add_departures();
   departure.set_incarnation(incarnation);
   departure.set_version(version);

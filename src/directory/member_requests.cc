@@ -28,6 +28,14 @@ void restrict_address(Member& member, const SocketAddress& media_address) {
   }
 }
 
+// `elapsed` is the time since the latest change of `value`.
+bool can_rejoin(const proto::CallValue& value, Duration elapsed, const Operation& join) {
+  const proto::Departure* departure = find_departure(value, join.previous_incarnation);
+  return departure != nullptr && departure->identity_hash() == join.identity_hash &&
+         departure->rejoin_token_hash() == join.token_hash &&
+         1ms * departure->age_ms() + elapsed < membership::kRejoinPeriod;
+}
+
 }  // namespace
 
 OperationResult CallRecord::apply_join(const Operation& operation) {
@@ -46,11 +54,14 @@ OperationResult CallRecord::apply_join(const Operation& operation) {
   }
   if (operation.token_refusal != RefusalReason::kNone)
     return refuse_join(operation, operation.token_refusal);
+  if (operation.previous_incarnation != 0 &&
+      !can_rejoin(get_value(), get_unrecorded_age(), operation))
+    return refuse_join(operation, RefusalReason::kExpiredToken);
   if (has_revoked_token(operation)) return refuse_join(operation, RefusalReason::kInvalidToken);
 
   membership::Roster& roster = get_roster();
   Member joiner = build_token_member(get_value(), operation);
-  joiner.profile = select_join_profile(get_value(), roster, operation);
+  joiner.profile = select_join_profile(get_value(), roster, operation, joiner.grants);
   if (const RefusalReason reason = check_member(joiner); reason != RefusalReason::kNone)
     return refuse_join(operation, reason);
   const Member* predecessor = roster.find_identity(joiner.identity);

@@ -90,6 +90,8 @@ struct Operation {
   // With `has_open_attempt`: why the token is unacceptable. An earlier attempt may have been saved
   // while it was not, and otherwise the operation makes sure that none ever is.
   membership::RefusalReason token_refusal = membership::RefusalReason::kNone;
+  // kJoin: the token has expired, and is acceptable only as that of this former member, or 0.
+  uint64_t previous_incarnation = 0;
   // When the join began and when the request was sent, on the client's monotonic clock.
   int64_t join_time_us = 0;
   int64_t send_time_us = 0;
@@ -113,7 +115,7 @@ struct Operation {
   // would ignore it. Only a restore of all replicas loses a version.
   uint64_t held_version = 0;
   uint32_t profile_sequence = 0;
-  // Shared, because few operations have one.
+  // Shared, because few operations have one. That of a kJoin has its predecessor's profile.
   std::shared_ptr<const RoomUpdate> update;
   std::string expected_blob;
   std::string blob;

@@ -73,8 +73,12 @@ void record_departed_profile(proto::CallValue& value, const membership::Member& 
 }
 
 Profile select_join_profile(const proto::CallValue& value, const membership::Roster& roster,
-                            const Operation& join) {
+                            const Operation& join, const Grants& grants) {
   Profile profile = join.member.profile;
+  if (join.update && grants.can_update_profile) {
+    profile = {};
+    auth::apply_update(join.update->member.profile, profile);
+  }
   const auto entry = find_decision(value.profile_decisions(), join.member.identity);
   if (entry == value.profile_decisions().end() ||
       compare_token(join, entry->time_ms()) == TokenOrder::kLater) {

@@ -11,9 +11,9 @@ void record_profile_update(proto::CallValue& value, const std::string& identity,
 // Stores the values of those fields before `member` leaves the roster.
 void record_departed_profile(proto::CallValue& value, const membership::Member& member);
 
-// Returns the profile with which the identity of `join` joins `roster`.
+// Returns the profile with which the identity of `join` joins `roster` with `grants`.
 Profile select_join_profile(const proto::CallValue& value, const membership::Roster& roster,
-                            const Operation& join);
+                            const Operation& join, const Grants& grants);
 // Follows the removal of the identity's previous member.
 void record_join_profile(proto::CallValue& value, const Operation& join);
 

@@ -183,9 +183,9 @@ void BrowserSession::handle_joined() {
 
 std::optional<TurnAccess> BrowserSession::issue_turn_access() const {
   const client::ClientCore& core = client_->core;
-  const std::string user =
-      fmt::format("{:016x}-{}", core.get_roster().call_id, core.get_member_id().value_or(0));
-  return gateway::issue_turn_access(*resources_.config, user, resources_.host.get_wall_time());
+  return gateway::issue_turn_access(*resources_.config, core.get_roster().call_id,
+                                    core.get_member_id().value_or(0),
+                                    resources_.host.get_wall_time());
 }
 
 GatewaysEvent BrowserSession::describe_gateways() const {
@@ -249,8 +249,12 @@ void BrowserSession::apply_config(TimePoint now) {
     if (state_ != State::kActive) return;
     send_event(describe_gateways());
     // The key of the browser's record may be the next to be retired.
-    if (has_record_ && is_member()) send_record(client_->core.export_state());
+    update_record();
   });
+}
+
+void BrowserSession::update_record() {
+  if (has_record_ && is_member()) send_record(client_->core.export_state());
 }
 
 BrowserSample BrowserSession::take_sample(TimePoint now) {
@@ -301,13 +305,8 @@ void BrowserSession::handle_tick() {
   dispatch_requests();
   check_timeouts();
   if (state_ == State::kQueued) start_join();
-  if (auto result = state_ == State::kProbing ? probe_->poll_result(now_) : std::nullopt) {
-    result->has_room = resources_.health.get_health(now_) < Health::kSlow &&
-                       resources_.connections.get_used_share() < 1 &&
-                       !resources_.admission.check_request(RequestClass::kJoin, 0);
-    send_event(*result);
-    close_session();
-  }
+  if (const auto result = state_ == State::kProbing ? probe_->poll_result(now_) : std::nullopt)
+    finish_probe(*result);
   dispatch_deferred_messages();
   dispatch_data_messages();
 
@@ -329,6 +328,7 @@ void BrowserSession::handle_tick() {
   }
   if (client_ && now_ >= working_set_time_) update_working_set();
   const bool is_polling = (state_ == State::kQueued && now_ < admission_deadline_) ||
+                          (state_ == State::kProbing && rebuild_) ||
                           (state_ != State::kClosed && signaling_->has_requests());
   tick_time_ = is_polling ? now_ + kPollInterval : heartbeat_time_;
 }

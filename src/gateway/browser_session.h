@@ -67,6 +67,7 @@ class BrowserSession final : MediaConnection::Handler,
   void dispatch_deferred_messages();
   void dispatch_data_messages();
   void dispatch_requests();
+  void dispatch_request(const Request& request);
   void refuse_request(const SignalingError& error, std::string_view request_type);
   void handle_request(const JoinRequest& request);
   void handle_request(const JoinConfirmationRequest& request);
@@ -74,6 +75,7 @@ class BrowserSession final : MediaConnection::Handler,
   void handle_request(const ProbeRequest& request);
   void handle_request(const StandbyRequest& request);
   void handle_request(const ResumeRequest& request);
+  void handle_request(const RebuildRequest& request);
   void handle_request(const HandoverRequest& request);
   void handle_request(const OfferMessage& message);
   void handle_request(const AnswerAppliedRequest& request);
@@ -82,7 +84,9 @@ class BrowserSession final : MediaConnection::Handler,
   void handle_request(const DataRequest& request);
   void handle_request(const ProfileRequest& request);
   void handle_request(const LeaveRequest& request);
-  void create_client(const std::string& token, uint64_t join_order = 0);
+  void create_client(const std::string& token, uint64_t join_order = 0,
+                     std::optional<membership::Predecessor> predecessor = {});
+  void finish_probe(ProbeResultEvent result);
   // Returns whether the browser has been sent to the call's gateway.
   bool try_redirect_join(const JoinRequest& request);
   void check_join_delay();
@@ -108,6 +112,7 @@ class BrowserSession final : MediaConnection::Handler,
     return role == ConnectionRole::kMain ? media_ : uplink_;
   }
   WallTime get_wall_time() const override { return resources_.host.get_wall_time(); }
+  void update_record() override;
   bool handle_media(TimePoint now, const std::string& mid, size_t layer, ByteView payload,
                     PacketFlags flags) override;
   void handle_keyframe_request(TimePoint now, webrtc::SourceId track) override;
@@ -194,6 +199,8 @@ class BrowserSession final : MediaConnection::Handler,
   MediaConnection& uplink_ = second_connection_ ? *second_connection_ : media_;
   std::unique_ptr<MemberClient> client_;
   std::unique_ptr<ClusterProbe> probe_;
+  // It waits for `probe_`.
+  std::unique_ptr<RebuildRequest> rebuild_;
 };
 
 }  // namespace listcast::gateway

@@ -98,13 +98,15 @@ void BrowserSession::dispatch_deferred_messages() {
 }
 
 void BrowserSession::dispatch_requests() {
-  while (state_ != State::kClosed && signaling_->has_requests()) {
-    const Request request = signaling_->take_request();
-    try {
-      std::visit([&](const auto& content) { handle_request(content); }, request);
-    } catch (const SignalingError& error) {
-      refuse_request(error, get_request_type(request));
-    }
+  while (state_ != State::kClosed && signaling_->has_requests())
+    dispatch_request(signaling_->take_request());
+}
+
+void BrowserSession::dispatch_request(const Request& request) {
+  try {
+    std::visit([&](const auto& content) { handle_request(content); }, request);
+  } catch (const SignalingError& error) {
+    refuse_request(error, get_request_type(request));
   }
 }
 
@@ -118,7 +120,7 @@ void BrowserSession::handle_request(const JoinRequest& request) {
   if (request.check_offer) {
     JoinRequest checked = request;
     checked.check_offer = nullptr;
-    return media_.check_offer(request.check_offer, [this, checked] { handle_request(checked); });
+    return media_.check_offer(request.check_offer, [this, checked] { dispatch_request(checked); });
   }
   // The browser may have joined elsewhere since, and this join would replace that member.
   if (now_ - state_time_ > request.timeout) {
@@ -130,7 +132,11 @@ void BrowserSession::handle_request(const JoinRequest& request) {
   if (try_redirect_join(request)) return;
   const auto refusal = check_load(key, RequestClass::kJoin);
   if (refusal && !refusal->is_transient) throw SignalingError("gateway_full", refusal->reason);
-  create_client(request.token, request.join_order);
+  std::optional<membership::Predecessor> predecessor;
+  if (!request.previous_record.empty())
+    predecessor =
+        client::read_predecessor(read_record(request.previous_record, WallTime::min()).state);
+  create_client(request.token, request.join_order, std::move(predecessor));
   // Timers run in the order of their deadlines, so the oldest join starts first.
   set_state(State::kQueued);
   admission_deadline_ =
@@ -150,8 +156,9 @@ bool BrowserSession::try_redirect_join(const JoinRequest& request) {
   return true;
 }
 
-void BrowserSession::create_client(const std::string& token, uint64_t join_order) {
-  client_ = std::make_unique<MemberClient>(resources_, token, join_order,
+void BrowserSession::create_client(const std::string& token, uint64_t join_order,
+                                   std::optional<membership::Predecessor> predecessor) {
+  client_ = std::make_unique<MemberClient>(resources_, token, join_order, std::move(predecessor),
                                            media_.get_peer_connection(), uplink_.get_local_tracks(),
                                            timer_, static_cast<CallMember::Handler&>(*this));
   media_.get_ice_session().set_input_queue(client_->get_input_queue());
@@ -196,6 +203,25 @@ void BrowserSession::handle_request(const ProbeRequest& request) {
   if (request.reads_roster)
     probe_->read_roster(now_, client::read_resumption_credentials(record.state));
   set_state(State::kProbing);
+}
+
+void BrowserSession::handle_request(const RebuildRequest& request) {
+  handle_request(ProbeRequest{request.resumption.record, /*reads_roster=*/true});
+  rebuild_ = std::make_unique<RebuildRequest>(request);
+}
+
+void BrowserSession::finish_probe(ProbeResultEvent result) {
+  if (const auto rebuild = std::exchange(rebuild_, nullptr)) {
+    set_state(State::kNew);
+    return dispatch_request(std::exchange(probe_, nullptr)->can_rejoin()
+                                ? Request(rebuild->join)
+                                : Request(rebuild->resumption));
+  }
+  result.has_room = resources_.health.get_health(now_) < Health::kSlow &&
+                    resources_.connections.get_used_share() < 1 &&
+                    !resources_.admission.check_request(RequestClass::kJoin, 0);
+  send_event(result);
+  close_session();
 }
 
 void BrowserSession::start_join() {

@@ -74,7 +74,8 @@ void ClusterProbe::poll_directory(TimePoint now) {
   if (now >= directory_->get_next_deadline()) directory_->handle_timeout(now);
   while (const std::optional<membership::DirectoryEvent> event = directory_->poll_event()) {
     const auto* result = std::get_if<membership::RequestResult>(&*event);
-    if (std::holds_alternative<membership::MemberRemoved>(*event)) {
+    if (const auto* removal = std::get_if<membership::MemberRemoved>(&*event)) {
+      can_rejoin_ = membership::allows_rejoin(removal->reason);
       roster_version_ = kMaxRosterVersion;
     } else if (result != nullptr && result->outcome == membership::Outcome::kSaved) {
       roster_version_ = std::max(roster_version_.value_or(0), directory_->get_roster().version);

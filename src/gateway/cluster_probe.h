@@ -26,6 +26,8 @@ class ClusterProbe {
   void read_roster(TimePoint now, const membership::MemberCredentials& credentials);
   // Call it several times per second, until it returns the result.
   std::optional<ProbeResultEvent> poll_result(TimePoint now);
+  // Whether the read has found that the member has left or expired.
+  bool can_rejoin() const { return can_rejoin_; }
 
  private:
   void handle_batches(TimePoint now, std::span<const ReceivedBatch> batches);
@@ -43,6 +45,7 @@ class ClusterProbe {
   // Absent unless a read is pending.
   std::optional<membership::DirectoryClient> directory_;
   std::optional<uint64_t> roster_version_;
+  bool can_rejoin_ = false;
 };
 
 }  // namespace listcast::gateway

@@ -75,6 +75,7 @@ TimePoint LocalCall::handle_timeout(TimePoint now) {
 }
 
 MemberClient::MemberClient(CoreResources& resources, const std::string& token, uint64_t join_order,
+                           std::optional<membership::Predecessor> predecessor,
                            webrtc::PeerConnection& connection, const LocalTracks& local_tracks,
                            TimerQueue::Timer& timer, CallMember::Handler& handler)
     : call_(LocalCall::find_or_create(resources, read_claims(token).call)),
@@ -84,6 +85,7 @@ MemberClient::MemberClient(CoreResources& resources, const std::string& token, u
             .site = resources.config->node.site,
             .clock_id = resources.clock_id,
             .join_order = join_order,
+            .predecessor = std::move(predecessor),
             .exchanges_peer_data = true,
             .gateway_credential = telemetry::make_gateway_credential(
                 resources.config->keys.gateway.front(), resources.config->node.name),

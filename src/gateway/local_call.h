@@ -60,6 +60,7 @@ class MemberClient final : private client::PacketSink, private VideoScheduler::R
   // All references outlive the client. `timer` calls handle_timeout. Throws SignalingError for an
   // invalid `token`.
   MemberClient(CoreResources& resources, const std::string& token, uint64_t join_order,
+               std::optional<membership::Predecessor> predecessor,
                webrtc::PeerConnection& connection, const LocalTracks& local_tracks,
                TimerQueue::Timer& timer, CallMember::Handler& handler);
   MemberClient(const MemberClient&) = delete;

@@ -176,6 +176,10 @@ void MediaConnection::handle_new_route(TimePoint arrival_time) {
 }
 
 bool MediaConnection::handle_datagram(TimePoint now, TimePoint arrival_time, ByteView datagram) {
+  if (data_ && webrtc::DtlsRecordLayer::has_alert(datagram)) {
+    data_->records.open_records(datagram);
+    return false;
+  }
   if (is_closed_) return false;
   const bool is_data = data_ && webrtc::DtlsRecordLayer::has_data(datagram);
   if (!is_data && webrtc::is_dtls(datagram)) {

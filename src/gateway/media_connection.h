@@ -49,8 +49,10 @@ class MediaConnection final : private IceServer::Session::Handler {
   bool continue_transport(const TransportHandover& handover);
   // The urgency of its offers and handshake steps.
   void set_request_class(RequestClass request_class) { jobs_->set_request_class(request_class); }
-  // It ignores all but ICE checks from now on.
+  // It ignores all but ICE checks and alerts from now on.
   void close();
+  // Whether the browser has closed its RTCPeerConnection. Known only with data channels.
+  bool has_peer_closed() const { return data_ && data_->records.has_peer_closed(); }
 
   // Also sends what has been queued.
   void handle_timeout(TimePoint now);

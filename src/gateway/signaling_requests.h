@@ -29,6 +29,8 @@ struct JoinRequest {
   // Optional. Runs on another thread, and refuses the join with a SignalingError or a
   // webrtc::SdpError before it changes anything.
   std::function<void()> check_offer;
+  // Optional. That of the browser's ended membership. See JoinParameters::predecessor.
+  std::string previous_record;
 
   bool has_page_id() const { return join_order > UINT32_MAX; }
 };
@@ -58,6 +60,12 @@ struct ResumeRequest {
   uint16_t attempt = 1;
   // Whether the previous gateway has sent a HandoverReadyEvent, and its connection stays open.
   bool is_handover = false;
+};
+
+// Asks the directory first. It joins if the member has left or expired, and else resumes.
+struct RebuildRequest {
+  ResumeRequest resumption;
+  JoinRequest join;
 };
 
 // The browser is about to resume elsewhere, and keeps this connection open meanwhile.
@@ -170,17 +178,17 @@ struct LeaveRequest {
   bool awaits_data = false;
 };
 
-using Request =
-    std::variant<JoinRequest, JoinConfirmationRequest, CancelJoinRequest, ProbeRequest,
-                 StandbyRequest, ResumeRequest, OfferMessage, AnswerAppliedRequest, StateRequest,
-                 HeartbeatRequest, DataRequest, ProfileRequest, LeaveRequest, HandoverRequest>;
+using Request = std::variant<JoinRequest, JoinConfirmationRequest, CancelJoinRequest, ProbeRequest,
+                             StandbyRequest, ResumeRequest, OfferMessage, AnswerAppliedRequest,
+                             StateRequest, HeartbeatRequest, DataRequest, ProfileRequest,
+                             LeaveRequest, HandoverRequest, RebuildRequest>;
 
 // Returns the name by which an ErrorEvent refers to `request`.
 inline std::string_view get_request_type(const Request& request) {
   constexpr std::array<std::string_view, std::variant_size_v<Request>> kTypes{
       "join",  "join_confirmation", "cancel_join", "probe",     "standby", "resume",
       "offer", "answer_applied",    "state",       "heartbeat", "data",    "update_profile",
-      "leave", "hand_over"};
+      "leave", "hand_over",         "resume"};
   return kTypes[request.index()];
 }
 

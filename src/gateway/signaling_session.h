@@ -28,6 +28,8 @@ class SignalingSession {
     // Without a second connection, both roles have the same.
     virtual MediaConnection& get_media_connection(ConnectionRole role) = 0;
     virtual WallTime get_wall_time() const = 0;
+    // Causes a ResumptionEvent with the core's current state, unless none has been sent yet.
+    virtual void update_record() = 0;
   };
 
   // What becomes of the membership once the WebSocket has closed.

@@ -16,9 +16,8 @@ struct TurnAccess {
   auth::TurnCredentials credentials;
 };
 
-// Returns nothing if the gateway has no TURN server. The caller has verified the membership,
-// for which `user` is unique.
-std::optional<TurnAccess> issue_turn_access(const GatewayConfig& config, std::string_view user,
-                                            WallTime now);
+// Returns nothing if the gateway has no TURN server. The membership was verified at `now`.
+std::optional<TurnAccess> issue_turn_access(const GatewayConfig& config, uint64_t call_id,
+                                            uint32_t member_id, WallTime now);
 
 }  // namespace listcast::gateway

@@ -58,6 +58,8 @@ struct JoinParameters {
   // Orders the joins that several hosts make for one requester: the upper 32 bits identify it, and
   // the lower ones count its joins. 0 if the client joins for itself.
   uint64_t join_order = 0;
+  // Within kRejoinPeriod of its leave or expiry, the token may have expired.
+  std::optional<Predecessor> predecessor;
 };
 
 // What lets another DirectoryClient continue a membership.

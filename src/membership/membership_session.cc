@@ -96,6 +96,12 @@ RequestId MembershipSession::join(TimePoint now, JoinParameters parameters) {
   request.set_public_key(parameters.public_key.data(), parameters.public_key.size());
   encode_locators(locators_, *request.mutable_locators());
   encode_filter(parameters.filter, *request.mutable_filter());
+  if (parameters.predecessor) {
+    const auto& [secret_id, profile] = *parameters.predecessor;
+    request.set_previous_incarnation(secret_id);
+    encode_profile_update({profile.name, profile.metadata, profile.attributes},
+                          *request.mutable_profile());
+  }
   return join_id_ = add_request(now, std::move(request), Operation::kJoin);
 }
 

@@ -35,6 +35,8 @@ inline constexpr Duration kRetryInterval = 600ms;
 
 // An ended call is purged no sooner than this.
 inline constexpr Duration kPurgeInterval = 10min;
+// See JoinParameters::predecessor.
+inline constexpr Duration kRejoinPeriod = 2min;
 
 // A ticket outlasts a long directory outage. Clients renew it far earlier.
 inline constexpr Duration kTicketLifetime = 24h;

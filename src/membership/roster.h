@@ -104,6 +104,18 @@ inline bool is_by_backend(RemovalReason reason) {
   return reason == RemovalReason::kKicked || reason == RemovalReason::kCallEnded;
 }
 
+// An ended membership of the same client, which has had the same token.
+struct Predecessor {
+  uint64_t secret_id = 0;
+  // It replaces the token's if the member may update its profile.
+  Profile profile;
+};
+
+// Whether neither the backend nor another join has ended the membership.
+constexpr bool allows_rejoin(RemovalReason reason) {
+  return reason == RemovalReason::kLeft || reason == RemovalReason::kExpired;
+}
+
 // Returns a snake_case name, such as "call_ended".
 const char* to_string(RemovalReason reason);
 

@@ -53,6 +53,10 @@ bool DtlsRecordLayer::has_data(ByteView datagram) {
   return datagram[0] == kDataType;
 }
 
+bool DtlsRecordLayer::has_alert(ByteView datagram) {
+  return datagram[0] == kAlertType;
+}
+
 Bytes DtlsRecordLayer::seal_record(ByteView data) {
   return seal_content(kDataType, data);
 }
@@ -86,8 +90,8 @@ std::vector<Bytes> DtlsRecordLayer::open_records(ByteView datagram) {
     const uint64_t number = be64toh(reader.read<uint64_t>());
     ByteReader fragment(reader.read_bytes(be16toh(reader.read<uint16_t>())));
     const uint64_t sequence = number - kEpochBits;
-    if (type != kDataType || sequence >= kEpochBits || !window_.is_unused(sequence) ||
-        fragment.get_remaining_size() < kOverhead) {
+    if ((type != kDataType && type != kAlertType) || sequence >= kEpochBits ||
+        !window_.is_unused(sequence) || fragment.get_remaining_size() < kOverhead) {
       continue;
     }
     const auto nonce = make_nonce(keys_.inbound, fragment.read<uint64_t>());
@@ -97,7 +101,8 @@ std::vector<Bytes> DtlsRecordLayer::open_records(ByteView datagram) {
     if (!inbound_cipher_->open(nonce, make_associated_data(type, number, size), data)) continue;
     window_.add_index(sequence);
     data.resize(size);
-    records.push_back(std::move(data));
+    has_peer_closed_ |= type == kAlertType;
+    if (type == kDataType) records.push_back(std::move(data));
   }
   return records;
 }

@@ -35,11 +35,14 @@ class DtlsRecordLayer {
 
   // Whether `datagram`, which is not empty, starts with application data.
   static bool has_data(ByteView datagram);
+  static bool has_alert(ByteView datagram);
   Bytes seal_record(ByteView data);
   // Returns the alert close_notify.
   Bytes seal_close_notice();
   // Returns the data of the authentic records that are no repetitions.
   std::vector<Bytes> open_records(ByteView datagram);
+  // Whether open_records has found an authentic alert. The peer sends one only at its end.
+  bool has_peer_closed() const { return has_peer_closed_; }
   uint64_t get_next_sequence() const { return next_sequence_; }
 
  private:
@@ -51,6 +54,7 @@ class DtlsRecordLayer {
   uint64_t next_nonce_;
   uint64_t next_sequence_;
   ReplayWindow<5> window_;
+  bool has_peer_closed_ = false;
 };
 
 }  // namespace listcast::webrtc

@@ -336,3 +336,28 @@ def test_refusals_name_their_cause(call):
     for case_token, options, cause in cases:
         with pytest.raises(ScriptError, match=cause):
             call.ann.run_script(script, call.get_url(), case_token, options)
+
+
+# An offer is field 1 of a SignalRequest.
+INTERRUPT_OFFER_SCRIPT = """
+    const { send } = WebSocket.prototype;
+    WebSocket.prototype.send = function (message) {
+        send.call(this, message);
+        if (new Uint8Array(message)[0] >> 3 !== 1) return;
+        WebSocket.prototype.send = send;
+        this.close();
+    };
+    room.localParticipant.setMicrophoneEnabled(true).catch(() => {});"""
+
+
+def test_rebuild_after_an_interrupted_offer_keeps_the_membership(call):
+    eve = call.start_browser_client()
+    eve.connect_room(call.get_url(), call.create_livekit_token("eve"))
+    eve.run_script("await room.localParticipant.setCameraEnabled(true)")
+    call.ned.wait_for_media("eve", "video")
+    sid = eve.run_script("return room.localParticipant.sid")
+    eve.run_script(INTERRUPT_OFFER_SCRIPT)
+    wait_until(lambda: eve.list_events("reconnected"))
+    assert eve.run_script("return room.localParticipant.sid") == sid
+    call.ned.wait_for_media("eve", "video")
+    eve.run_script("await room.disconnect()")

@@ -1,11 +1,13 @@
 """coturn as `listcast turn` runs it. Every address belongs to the test's own network namespace."""
 
+import base64
 import contextlib
 import hashlib
 import hmac
 import http.server
 import json
 import os
+import re
 import select
 import signal
 import socket
@@ -221,3 +223,21 @@ def test_up_starts_a_server_that_accepts_the_gateways_credentials(namespace, tmp
         assert client.allocate() == 0
         assert client.request_permission("127.0.0.1") == 0
         assert client.request_permission("127.0.0.2") == 403
+
+
+def test_livekit_reconnection_extends_no_turn_credentials(turn_cluster):
+    url = turn_cluster.get_gateway_url("site-0-gateway-0").replace("http", "ws", 1)
+    url += "/rtc?protocol=15&access_token="
+    user_pattern = re.compile(rb"(\d{10}):([0-9a-f]{16}-\d+)")
+    token = turn_cluster.create_token("call", "ann")
+    with contextlib.closing(websocket.create_connection(url + token, timeout=10)) as connection:
+        expiry, user = user_pattern.search(connection.recv()).groups()
+        record = wait_until(lambda: re.search(rb"~([\w-]+)~", connection.recv()))[1].decode()
+        time.sleep(3)
+        # A ReconnectionState that has an empty Transport for each of two connections.
+        state = base64.urlsafe_b64encode(b"\x32\x02\x08\x00\x32\x02\x08\x01").decode().rstrip("=")
+        url += f"{token}~{record}~{state}&reconnect=1"
+        with contextlib.closing(websocket.create_connection(url, timeout=10)) as second_connection:
+            next_expiry, next_user = user_pattern.search(second_connection.recv()).groups()
+    assert next_user == user
+    assert int(next_expiry) - int(expiry) < 3

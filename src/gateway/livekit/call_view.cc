@@ -63,11 +63,21 @@ lk::TrackInfo describe_track(const SourceDescription& source) {
 void LiveKitCallView::set_participants(const ParticipantsEvent& event) {
   participants_ = event.participants;
   if (!is_resumed_) return;
-  for (const ParticipantDescription& participant : participants_) {
-    lk::ParticipantInfo& info = reported_participants_[participant.member_id];
-    info.set_sid(livekit::format_participant_sid(participant.member_id));
-    info.set_identity(participant.identity);
-  }
+  for (const ParticipantDescription& participant : participants_)
+    add_known_member(participant.member_id, participant.identity);
+}
+
+void LiveKitCallView::mark_resumed(Knowledge knowledge) {
+  is_resumed_ = awaits_tracks_ = true;
+  knowledge_ = std::move(knowledge);
+  for (const auto& [id, hash] : knowledge_.track_hashes)
+    add_known_member(id, knowledge_.identities[id]);
+}
+
+void LiveKitCallView::add_known_member(uint32_t member_id, const std::string& identity) {
+  lk::ParticipantInfo& info = reported_participants_[member_id];
+  info.set_sid(livekit::format_participant_sid(member_id));
+  info.set_identity(identity);
 }
 
 lk::ParticipantUpdate LiveKitCallView::take_changes(const membership::Roster& roster,
@@ -99,6 +109,11 @@ lk::ParticipantUpdate LiveKitCallView::take_changes(const membership::Roster& ro
     } else {
       withheld_ids.insert(id);
     }
+    if (knowledge.track_hashes.contains(id)) knowledge.identities[id] = participant.identity;
+  }
+  // An older roster does not show whether these have left.
+  for (const auto& [id, hash] : knowledge.track_hashes) {
+    if (current.try_emplace(id).second) withheld_ids.insert(id);
   }
   has_knowledge_change_ |= std::exchange(knowledge_, knowledge) != knowledge;
   // A client knows a participant by its identity, so a departure precedes its successor.

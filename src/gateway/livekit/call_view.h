@@ -14,16 +14,14 @@ class LiveKitCallView {
     uint64_t roster_version = 0;
     // By member id.
     std::map<uint32_t, uint32_t> track_hashes;
+    std::map<uint32_t, std::string> identities;
 
     bool operator==(const Knowledge&) const = default;
   };
 
   void set_participants(const ParticipantsEvent& event);
   // The client knows the call from an earlier gateway, and keeps tracks that lack their details.
-  void mark_resumed(Knowledge knowledge) {
-    is_resumed_ = awaits_tracks_ = true;
-    knowledge_ = std::move(knowledge);
-  }
+  void mark_resumed(Knowledge knowledge);
   // Until this call, a member is not reported while its tracks are only those of the record, and
   // differ from what the client knows. Returns whether that was so.
   bool stop_awaiting_tracks() { return std::exchange(awaits_tracks_, false); }
@@ -44,6 +42,7 @@ class LiveKitCallView {
   lk::SpeakersChanged take_speaker_changes(const SpeakersEvent& event);
 
  private:
+  void add_known_member(uint32_t member_id, const std::string& identity);
   void add_tracks(const ParticipantDescription& participant, lk::ParticipantInfo& info);
 
   std::vector<ParticipantDescription> participants_;

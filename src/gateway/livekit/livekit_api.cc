@@ -7,6 +7,7 @@
 #include "admin/admin_server.h"
 #include "auth/token.h"
 #include "backend/twirp_forwarding.h"
+#include "client/client_core.h"
 #include "crypto/keys.h"
 #include "gateway/livekit/livekit_signaling.h"
 #include "gateway/resumption_record.h"
@@ -31,7 +32,16 @@ struct ConnectRequest {
   std::string call_name;
   lk::JoinRequest join;
   bool has_two_connections = false;
+  std::optional<TurnAccess> turn;
 };
+
+// A ReconnectResponse replaces the client's servers, and precedes the check of its membership. So
+// these credentials have the user and the expiry of those that came with `record`.
+std::optional<TurnAccess> repeat_turn_access(const GatewayConfig& config,
+                                             const ResumptionRecord& record) {
+  return issue_turn_access(config, client::read_resumption_call_id(record.state),
+                           record.incarnation.member_id, record.expiry - kRecordLifetime);
+}
 
 // Throws HttpError. SDKs show the message only with status 401 or 403, and do not try again then.
 ConnectRequest read_connect_request(const GatewayConfig& config, const http::HttpRequest& request) {
@@ -57,6 +67,7 @@ ConnectRequest read_connect_request(const GatewayConfig& config, const http::Htt
       // Android's SDK repeats one token for all attempts, and each needs a higher epoch.
       const int64_t age_s = (now + kRecordLifetime - record->expiry) / 1s;
       result.token.state.set_use_count(std::max<int64_t>(result.token.state.use_count(), age_s));
+      result.turn = repeat_turn_access(config, *record);
     } else if (!result.token.record.empty()) {
       result.token = livekit::remove_record(result.token);
     }
@@ -97,15 +108,6 @@ std::string format_forwarded_target(const http::HttpRequest& request) {
   return forwarded.format_target();
 }
 
-// A ReconnectResponse replaces the client's servers, and precedes the resumption.
-std::optional<TurnAccess> renew_turn_access(const GatewayConfig& config,
-                                            const ConnectRequest& request) {
-  const std::string& record = request.token.record;
-  if (record.empty() || !request.join.reconnect()) return std::nullopt;
-  return issue_turn_access(config, std::to_string(std::hash<std::string>()(record)),
-                           io::read_wall_clock());
-}
-
 }  // namespace
 
 void LiveKitApi::add_routes(http::Server& server) {
@@ -130,21 +132,16 @@ void LiveKitApi::handle_upgrade(const http::HttpRequest& request,
   const auto connect = std::make_shared<ConnectRequest>(read_connect_request(*config, request));
   const bool is_forwarded = request.query.contains(kForwardedParameter);
   const lk::ClientInfo& client = connect->join.client_info();
-  RefusalContext context{hash_credential(connect->token.jwt), {}, is_phone_sdk(client)};
-  if (!connect->token.record.empty()) context.record_hash = hash_credential(connect->token.record);
-  // Android's SDK ignores the token without the record that it has been sent since.
-  if (context.record_hash && find_refusal(*context.record_hash))
-    connect->token = livekit::remove_record(connect->token);
+  const RefusalContext context{hash_credential(connect->token.jwt), is_phone_sdk(client)};
   const auto websocket = std::make_shared<PendingWebSocket>(
       respond, std::bind_front(&LiveKitApi::map_refusal, this, context),
       LiveKitSignaling::kMaxMessageBytes);
   // It would notice a close frame only at its ping timeout.
   if (client.sdk() == lk::ClientInfo::ANDROID && !is_forwarded) websocket->omit_close_frame();
-  const auto create_signaling = [connect, websocket, is_forwarded,
-                                 turn = renew_turn_access(*config, *connect)] {
-    return std::make_unique<LiveKitSignaling>(websocket, std::move(connect->token),
-                                              std::move(connect->join),
-                                              connect->has_two_connections, turn, is_forwarded);
+  const auto create_signaling = [connect, websocket, is_forwarded] {
+    return std::make_unique<LiveKitSignaling>(
+        websocket, std::move(connect->token), std::move(connect->join),
+        connect->has_two_connections, connect->turn, is_forwarded);
   };
   const auto serve_locally = [=, this] {
     websocket->set_receiver(
@@ -163,8 +160,6 @@ std::optional<http::HttpResponse> LiveKitApi::map_refusal(const RefusalContext& 
                                                           bool is_pending) {
   const std::string code = reason.substr(0, reason.find(':'));
   const int status = choose_refusal_status(code);
-  if (context.record_hash && code == "removed")
-    add_refusal({*context.record_hash, io::read_clock() + kRecordLifetime, status, reason});
   if (!is_pending || (status != 401 && !context.needs_status)) return std::nullopt;
   add_refusal({context.token_hash, io::read_clock() + kRefusalLifetime, status, reason});
   return make_text_response(status, reason);
@@ -189,7 +184,12 @@ std::optional<LiveKitApi::Refusal> LiveKitApi::find_refusal(const Key& hash) {
 http::HttpResponse LiveKitApi::validate_request(const http::HttpRequest& request) {
   try {
     const std::shared_ptr<const GatewayConfig> config = get_config_();
-    const livekit::AccessToken token = read_connect_request(*config, request).token;
+    const ConnectRequest connect = read_connect_request(*config, request);
+    const livekit::AccessToken& token = connect.token;
+    // Only a join finds that the call is full, or that a record no longer admits its token.
+    if (const std::optional<Refusal> refusal = find_refusal(hash_credential(token.jwt));
+        refusal && !connect.join.reconnect())
+      throw http::HttpError(refusal->status, refusal->reason);
     if (token.record.empty()) check_token(*config, token.jwt);
     return make_text_response(200, "success");
   } catch (const http::HttpError& error) {
@@ -198,9 +198,6 @@ http::HttpResponse LiveKitApi::validate_request(const http::HttpRequest& request
 }
 
 void LiveKitApi::check_token(const GatewayConfig& config, const std::string& jwt) {
-  // Only a join finds that a kick has revoked a token, or that the call is full.
-  if (const std::optional<Refusal> refusal = find_refusal(hash_credential(jwt)))
-    throw http::HttpError(refusal->status, refusal->reason);
   const http::HttpResponse response = backend::forward_twirp_request(
       config.topology->get_config(), config.node.site, config.keys.gateway.front(),
       {backend::kCheckTokenMethod, jwt});

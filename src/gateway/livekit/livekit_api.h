@@ -26,7 +26,7 @@ class LiveKitApi {
 
  private:
   struct Refusal {
-    // Of a JWT or of a record.
+    // Of the JWT.
     Key hash{};
     TimePoint expiry;
     int status = 0;
@@ -35,7 +35,6 @@ class LiveKitApi {
 
   struct RefusalContext {
     Key token_hash{};
-    std::optional<Key> record_hash;
     // Whether the client shows only an HTTP status, and no close reason.
     bool needs_status = false;
   };
@@ -46,14 +45,14 @@ class LiveKitApi {
                                                 const std::string& reason, bool is_pending);
   void add_refusal(Refusal refusal);
   std::optional<Refusal> find_refusal(const Key& hash);
-  // Throws HttpError if the directory refuses `jwt`, or a join with it has just failed. Blocks.
-  void check_token(const GatewayConfig& config, const std::string& jwt);
+  // Throws HttpError if the directory refuses `jwt`. Blocks.
+  static void check_token(const GatewayConfig& config, const std::string& jwt);
 
   SignalingDispatcher& dispatcher_;
   const ConfigSource get_config_;
   const std::atomic<bool>& is_draining_;
   std::mutex mutex_;
-  // The latest joins that have had an HTTP status, and records whose memberships have ended.
+  // The latest joins that have had an HTTP status.
   std::deque<Refusal> refusals_;
   SignalingForwarder forwarder_;
 };

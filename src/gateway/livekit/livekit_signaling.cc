@@ -24,6 +24,10 @@ constexpr Duration kJoinTimeout = 5s;
 constexpr Duration kMaxSyncStateDelay = 300ms;
 // For messages that the client can no longer repeat. It ends within a drain's default timeout.
 constexpr Duration kMaxMigrationPostponement = 3s;
+// From a client's leave or close until its rebuilt connection has resumed the membership.
+constexpr Duration kRebuildTimeout = 5s;
+// A client closes its peer connections this soon after its WebSocket, unless it resumes.
+constexpr Duration kCloseNoticeTimeout = 500ms;
 // Of the other members, after a resumption.
 constexpr Duration kTrackConfirmationTimeout = 3s;
 
@@ -75,11 +79,16 @@ LiveKitSignaling::LiveKitSignaling(std::shared_ptr<http::WebSocket> websocket,
     token_.state.clear_sections();
     token_.state.clear_track_settings();
     token_.state.set_restricts_subscribers(token_.state.restricts_subscribers());
-    token_.record.empty()
-        ? add_request(
-              JoinRequest{.token = token_.jwt, .timeout = kJoinTimeout, .is_retried = is_forwarded})
-        : resume_membership();
-  } else if (token_.record.empty() || token_.state.data().has_gap_blocks() ||
+    const JoinRequest join{.token = token_.jwt,
+                           .timeout = kJoinTimeout,
+                           .is_retried = is_forwarded,
+                           .previous_record = token_.record};
+    // A client waits 15 s for a connection whose membership turns out to have ended.
+    token_.record.empty() || token_.state.has_ended_membership()
+        ? add_request(join)
+        : add_request(RebuildRequest{create_resume_request(), join});
+  } else if (token_.record.empty() || token_.state.has_ended_membership() ||
+             token_.state.data().has_gap_blocks() ||
              token_.state.transports().size() < list_roles().size()) {
     end_session(lk::LeaveRequest::RECONNECT, lk::STATE_MISMATCH);
   } else {
@@ -87,7 +96,8 @@ LiveKitSignaling::LiveKitSignaling(std::shared_ptr<http::WebSocket> websocket,
     is_continuing_ = awaits_sync_state_ = accepts_sync_state_ = true;
     subscriptions_.restore_state(token_.state);
     view_.mark_resumed({token_.state.roster_version(),
-                        {token_.state.track_hashes().begin(), token_.state.track_hashes().end()}});
+                        {token_.state.track_hashes().begin(), token_.state.track_hashes().end()},
+                        {token_.state.identities().begin(), token_.state.identities().end()}});
     lk::ReconnectResponse response;
     *response.mutable_server_info() = describe_server("");
     // The client repeats all later packets that it still has. Receivers drop repetitions.
@@ -228,7 +238,10 @@ void LiveKitSignaling::handle_content(const ErrorEvent& event) {
   if (state_ == State::kJoining && !join_request_.reconnect()) return close_session();
   if (code == "removed") return handle_removal();
   if (code == "replaced") return end_session(lk::LeaveRequest::DISCONNECT, lk::DUPLICATE_IDENTITY);
-  if (code == "invalid_record") return request_new_join();
+  if (code == "invalid_record") {
+    send_token(livekit::remove_record(token_));
+    return end_session(lk::LeaveRequest::RECONNECT, lk::STATE_MISMATCH);
+  }
   if (code == "invalid_message" || code == "invalid_sdp" || code == "too_many_tracks") {
     refuse_request({}, lk::RequestResponse::UNCLASSIFIED_ERROR, event.message);
     return end_session(lk::LeaveRequest::DISCONNECT, lk::STATE_MISMATCH);
@@ -244,22 +257,32 @@ void LiveKitSignaling::handle_content(const ErrorEvent& event) {
 }
 
 void LiveKitSignaling::handle_removal() {
-  switch (get_owner().find_core()->get_removal_reason()) {
-    // An SDK leaves before it rebuilds its connection, and then still presents the record.
-    case membership::RemovalReason::kLeft:
-    case membership::RemovalReason::kExpired:
-      return request_new_join();
-    case membership::RemovalReason::kCallEnded:
-      return end_session(lk::LeaveRequest::DISCONNECT, lk::ROOM_DELETED);
-    default:
-      return end_session(lk::LeaveRequest::DISCONNECT, lk::PARTICIPANT_REMOVED);
+  const membership::RemovalReason reason = get_owner().find_core()->get_removal_reason();
+  if (!membership::allows_rejoin(reason)) {
+    return end_session(lk::LeaveRequest::DISCONNECT, reason == membership::RemovalReason::kCallEnded
+                                                         ? lk::ROOM_DELETED
+                                                         : lk::PARTICIPANT_REMOVED);
   }
+  token_.state.set_has_ended_membership(true);
+  send_token(token_);
+  end_session(lk::LeaveRequest::RECONNECT, lk::STATE_MISMATCH);
 }
 
-// The directory refuses the backend's token if a kick has revoked it.
-void LiveKitSignaling::request_new_join() {
-  send_token(livekit::remove_record(token_));
-  end_session(lk::LeaveRequest::RECONNECT, lk::STATE_MISMATCH);
+// An SDK sends the same request before it rebuilds a connection that has failed.
+void LiveKitSignaling::handle_leave() {
+  has_pending_leave_ =
+      has_connected_ ? is_resumption_requested_ || is_reported_lost_ : !is_first_connection_;
+  if (has_pending_leave_) return close_session();
+  state_ = State::kClosing;
+  add_request(LeaveRequest{.awaits_data = true});
+}
+
+SignalingSession::ReleasePolicy LiveKitSignaling::get_release_policy() const {
+  if (has_pending_leave_ || (is_first_connection_ && !has_connected_) ||
+      get_owner().get_media_connection(ConnectionRole::kMain).has_peer_closed()) {
+    return {kRebuildTimeout, /*is_leave=*/true};
+  }
+  return {state_ == State::kJoined ? kCloseNoticeTimeout : 0s};
 }
 
 void LiveKitSignaling::send_leave_request(lk::LeaveRequest::Action action,
@@ -284,6 +307,7 @@ void LiveKitSignaling::close_session() {
 }
 
 void LiveKitSignaling::handle_content(const ConnectedEvent& event) {
+  has_connected_ |= event.role == ConnectionRole::kMain;
   // With the keys, and the numbers that the connection uses from now on.
   refresh_token();
   data_->start_association(now_, event.role);

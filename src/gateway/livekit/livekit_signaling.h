@@ -31,6 +31,7 @@ class LiveKitSignaling final : public SignalingSession {
   void handle_tick(TimePoint now) override;
   void handle_timeout(TimePoint now) override;
   TimePoint get_next_deadline() const override;
+  ReleasePolicy get_release_policy() const override;
 
  private:
   enum class State : uint8_t {
@@ -53,6 +54,8 @@ class LiveKitSignaling final : public SignalingSession {
   void apply_publications(Publications publications);
   void handle_metadata(const lk::UpdateParticipantMetadata& request);
   void handle_permission(const lk::SubscriptionPermission& request);
+  void handle_leave();
+  ResumeRequest create_resume_request() const;
   void resume_membership();
 
   void handle_content(const JoinedEvent& event);
@@ -96,7 +99,6 @@ class LiveKitSignaling final : public SignalingSession {
   // For a token that does not say whether the client restricts its subscribers.
   void infer_restriction();
   void handle_removal();
-  void request_new_join();
   void refuse_request(lk::RequestResponse response, lk::RequestResponse::Reason reason,
                       const std::string& message);
   void send_leave_request(lk::LeaveRequest::Action action, lk::DisconnectReason reason);
@@ -113,6 +115,8 @@ class LiveKitSignaling final : public SignalingSession {
   livekit::AccessToken token_;
   lk::JoinRequest join_request_;
   const bool has_two_connections_;
+  // Whether the client has had no record when it connected.
+  const bool is_first_connection_ = token_.record.empty();
   State state_ = State::kJoining;
   // The time of the call in progress.
   TimePoint now_;
@@ -148,6 +152,13 @@ class LiveKitSignaling final : public SignalingSession {
   std::optional<OfferRequest> pending_offer_;
   uint32_t local_offer_id_ = 0;
   bool has_answered_ = false;
+  // Whether the main connection has worked at this gateway.
+  bool has_connected_ = false;
+  bool is_resumption_requested_ = false;
+  // Whether the client's last connection quality was LOST.
+  bool is_reported_lost_ = false;
+  // The client has sent a LeaveRequest, which a rebuilt connection may follow.
+  bool has_pending_leave_ = false;
   // The tracks that the client has been asked to mute, and has not mentioned since.
   std::set<std::string> mute_requested_sids_;
   std::string reported_room_;

@@ -4,6 +4,18 @@
 #include "livekit/descriptions.h"
 
 namespace listcast::gateway {
+namespace {
+
+lk::ParticipantUpdate take_departures(lk::ParticipantUpdate& update) {
+  lk::ParticipantUpdate departures;
+  for (lk::ParticipantInfo& info : std::exchange(*update.mutable_participants(), {})) {
+    *(info.state() == lk::ParticipantInfo::DISCONNECTED ? departures : update).add_participants() =
+        std::move(info);
+  }
+  return departures;
+}
+
+}  // namespace
 
 void LiveKitSignaling::handle_content(const ParticipantsEvent& event) {
   view_.set_participants(event);
@@ -26,7 +38,12 @@ void LiveKitSignaling::report_changes() {
     enforce_moderation(*member);
   }
   lk::ParticipantUpdate update = view_.take_changes(*roster, member_id_, describe_own_tracks());
-  if (view_.take_knowledge_change()) refresh_token();
+  // The token lists every member that the client may know, whichever message is the last to arrive.
+  if (lk::ParticipantUpdate departures = take_departures(update);
+      !departures.participants().empty())
+    send_response(&lk::SignalResponse::mutable_update, std::move(departures));
+  // A rebuilt connection starts from the record's roster.
+  if (view_.take_knowledge_change()) get_owner().update_record();
   if (!update.participants().empty())
     send_response(&lk::SignalResponse::mutable_update, std::move(update));
   lk::RoomUpdate room_update;
@@ -105,6 +122,7 @@ void LiveKitSignaling::handle_content(const SpeakersEvent& event) {
 }
 
 void LiveKitSignaling::handle_content(const QualityEvent& event) {
+  is_reported_lost_ = event.members.size() > 1 && event.members.front().quality == Quality::kLost;
   if (state_ == State::kJoined)
     send_response(&lk::SignalResponse::mutable_connection_quality, describe_quality(event));
 }

@@ -30,8 +30,9 @@ void LiveKitSignaling::handle_message(TimePoint now, std::string_view message,
   }
   // A gateway is ICE-lite, and needs neither candidates nor a track's later features.
   if (request.message_case() == lk::SignalRequest::MESSAGE_NOT_SET) return;
-  if (state_ == State::kJoined) return handle_request(request);
   if (state_ == State::kAwaitingSyncState) resume_membership();
+  if (request.has_leave()) return handle_leave();
+  if (state_ == State::kJoined) return handle_request(request);
   deferred_size_ += message.size();
   if (deferred_requests_.size() == kMaxDeferredRequestCount ||
       deferred_size_ > 2 * kMaxMessageBytes) {
@@ -53,9 +54,6 @@ void LiveKitSignaling::handle_request(const lk::SignalRequest& request) {
       return handle_answer(request.answer());
     case lk::SignalRequest::kUpdateMetadata:
       return handle_metadata(request.update_metadata());
-    case lk::SignalRequest::kLeave:
-      state_ = State::kClosing;
-      return add_request(LeaveRequest{.awaits_data = true});
     case lk::SignalRequest::kAddTrack:
       handle_add_track(request.add_track());
       break;

@@ -16,9 +16,13 @@ constexpr int kMaxStreamNameCount = 2 * kMaxTracksPerMember;
 
 }  // namespace
 
+ResumeRequest LiveKitSignaling::create_resume_request() const {
+  return {token_.record, static_cast<uint16_t>(token_.state.use_count())};
+}
+
 void LiveKitSignaling::resume_membership() {
   state_ = State::kJoining;
-  add_request(ResumeRequest{token_.record, static_cast<uint16_t>(token_.state.use_count())});
+  add_request(create_resume_request());
 }
 
 std::vector<ConnectionRole> LiveKitSignaling::list_roles() const {
@@ -82,6 +86,7 @@ bool LiveKitSignaling::has_failed_path() {
 
 void LiveKitSignaling::request_resumption() {
   migration_time_ = path_check_time_ = kNever;
+  is_resumption_requested_ = true;
   data_->stop_acknowledgements();
   refresh_token();
   // Android's SDK, and any older one, resumes only when its WebSocket closes.
@@ -115,6 +120,7 @@ void LiveKitSignaling::record_stream_names() {
 void LiveKitSignaling::handle_content(const ResumptionEvent& event) {
   token_.record = event.record;
   token_.state.clear_use_count();
+  token_.state.clear_has_ended_membership();
   refresh_token();
 }
 
@@ -124,7 +130,8 @@ void LiveKitSignaling::refresh_token() {
   if (!has_response || token_.record.empty()) return;
   *token_.state.mutable_data() = data_->describe_state();
   subscriptions_.save_state(token_.state);
-  const auto& [roster_version, track_hashes] = view_.get_knowledge();
+  const auto& [roster_version, track_hashes, identities] = view_.get_knowledge();
+  *token_.state.mutable_identities() = {identities.begin(), identities.end()};
   token_.state.set_roster_version(roster_version);
   *token_.state.mutable_track_hashes() = {track_hashes.begin(), track_hashes.end()};
   for (const ConnectionRole role : list_roles()) {

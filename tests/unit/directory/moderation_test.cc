@@ -26,6 +26,39 @@ class ModerationTest : public RoomStateFixture {
   }
 };
 
+TEST_F(ModerationTest, ExpiredTokenAdmitsOnlyItsOwnMemberSoonAfterALeave) {
+  const std::string other_token = make_token("ann", "call", 3s);
+  const std::string token = make_profile_token("ann", {}, {"Ann"}, 3s);
+  const auto try_rejoin = [&](const std::string& text, uint64_t secret_id) {
+    TestClient& client = add_client();
+    const RequestId id = client.core->join(network.now, {.token = text,
+                                                         .public_key = random.generate_key(),
+                                                         .predecessor = {{secret_id, {"Host"}}}});
+    return wait_for_result(client, id, true).reason;
+  };
+  const auto get_secret_id = [&] { return clients.back().core->get_credentials().secret_id; };
+  rejoin_member(token);
+  const uint64_t first_id = get_secret_id();
+  run_for(5s);
+  leave(clients.back());
+  EXPECT_EQ(try_join(token), RefusalReason::kExpiredToken);
+  EXPECT_EQ(try_rejoin(token, first_id + 2), RefusalReason::kExpiredToken);
+  EXPECT_EQ(try_rejoin(other_token, first_id), RefusalReason::kExpiredToken);
+  ASSERT_EQ(try_rejoin(token, first_id), RefusalReason::kNone);
+  // The token does not allow updating the profile.
+  EXPECT_EQ(read_member("ann").profile.name, "Ann");
+  const uint64_t second_id = get_secret_id();
+  TestClient& second = clients.back();
+  run_for(2min);
+  leave(second);
+  EXPECT_EQ(try_rejoin(token, first_id), RefusalReason::kExpiredToken);
+  ASSERT_EQ(try_rejoin(token, second_id), RefusalReason::kNone);
+  const uint64_t third_id = get_secret_id();
+  run_admin_request(0, {Action::kKick, "call", "ann"});
+  EXPECT_EQ(try_rejoin(token, second_id), RefusalReason::kInvalidToken);
+  EXPECT_EQ(try_rejoin(token, third_id), RefusalReason::kExpiredToken);
+}
+
 TEST_F(ModerationTest, MuteOutlastsEveryTokenAndGrantsOnlyEarlierOnes) {
   join("host");
   const std::string earlier_token = make_token("ann");

@@ -16,9 +16,10 @@ inline constexpr Grants kHidden{.can_publish = false, .is_hidden = true};
 class RoomStateFixture : public RestoreFixture {
  protected:
   std::string make_profile_token(const std::string& identity, const Grants& grants,
-                                 const Profile& profile = {}) const {
-    return auth::create_token(keys.token.front(), {"call", identity, grants, get_wall_time() + 1h,
-                                                   get_wall_time(), profile});
+                                 const Profile& profile = {}, Duration lifetime = 1h) const {
+    return auth::create_token(
+        keys.token.front(),
+        {"call", identity, grants, get_wall_time() + lifetime, get_wall_time(), profile});
   }
 
   RefusalReason try_join(const std::string& token) {

@@ -309,20 +309,6 @@ TEST_P(LiveKitTest, DrainClosesTheWebSocketOfAClientThatKnowsNoLeaveActions) {
   EXPECT_TRUE(android.websocket->is_closed);
 }
 
-TEST_P(LiveKitTest, RecordOfALeftMemberLeadsToANewJoinWithTheBackendsToken) {
-  add_browser(1);
-  const Client first = connect_client({create_token("ann")});
-  const livekit::AccessToken token = first.take_token();
-  lk::SignalRequest request;
-  request.mutable_leave();
-  first.send_request(request);
-  run_for(1s);
-  const Client second = connect_client(token);
-  EXPECT_EQ(second.take_responses(lk::SignalResponse::kLeave).at(0).leave().action(),
-            lk::LeaveRequest::RECONNECT);
-  EXPECT_THAT(second.take_token().record, IsEmpty());
-}
-
 TEST_P(LiveKitTest, DamagedRecordLeadsToANewJoin) {
   const Client first = connect_client({create_token("ann")});
   connect_transport(add_transport(), negotiate_sections(first, 1).sdp());
