@@ -12,6 +12,8 @@
 #include <nlohmann/json.hpp>
 #include <stdexcept>
 
+#include "auth/room_configuration.h"
+
 namespace listcast::auth {
 namespace {
 
@@ -187,7 +189,22 @@ TokenClaims read_listcast_claims(const nlohmann::json& payload) {
           .profile = profile.is_object() ? read_profile(profile) : Profile{}};
 }
 
+uint32_t read_room_limit(const nlohmann::json& payload) {
+  const auto configuration = payload.find("roomConfig");
+  if (configuration == payload.end()) return 0;
+  // Protobuf's JSON allows both names.
+  for (const char* claim : {"maxParticipants", "max_participants"}) {
+    const auto limit = configuration->find(claim);
+    if (limit == configuration->end() || limit->is_null()) continue;
+    if (!limit->is_number_unsigned())
+      throw TokenError(fmt::format("token claim 'roomConfig.{}' must be a whole number", claim));
+    return std::min<uint64_t>(limit->get<uint64_t>(), UINT32_MAX);
+  }
+  return 0;
+}
+
 TokenClaims read_livekit_claims(const nlohmann::json& payload) {
+  read_room_limit(payload);
   const nlohmann::json& video = payload["video"];
   if (!read_grant(video, "roomJoin", false))
     throw TokenError("token lacks the grant 'video.roomJoin'");
@@ -342,6 +359,11 @@ TokenResult parse_token(std::string_view token) {
   } catch (const TokenError& error) {
     return {.error = error.what()};
   }
+}
+
+uint32_t read_max_member_count(std::string_view token) {
+  const nlohmann::json payload = decode_payload(token);
+  return is_livekit_payload(payload) ? read_room_limit(payload) : 0;
 }
 
 Duration estimate_backdating(Duration lifetime) {

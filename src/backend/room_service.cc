@@ -254,7 +254,7 @@ class RoomService {
  private:
   static void require_grant(bool is_granted, std::string_view name) {
     if (!is_granted)
-      throw TwirpError("permission_denied", fmt::format("the token lacks the grant {}", name));
+      throw TwirpError("unauthenticated", fmt::format("the token lacks the grant {}", name));
   }
 
   void require_admin_grant(const std::string& call_name) const {
@@ -362,9 +362,9 @@ TwirpRequest TwirpRequest::from_http(const http::HttpRequest& request) {
 
 http::HttpResponse make_twirp_error(std::string_view code, const std::string& message) {
   static const std::map<std::string_view, int> kStatuses = {
-      {"invalid_argument", 400},  {"malformed", 400},           {"unauthenticated", 401},
-      {"permission_denied", 403}, {"not_found", 404},           {"deadline_exceeded", 408},
-      {"unimplemented", 501},     {"failed_precondition", 412}, {"unavailable", 503}};
+      {"invalid_argument", 400},    {"malformed", 400},         {"unauthenticated", 401},
+      {"not_found", 404},           {"deadline_exceeded", 408}, {"unimplemented", 501},
+      {"failed_precondition", 412}, {"unavailable", 503}};
   return {.status = kStatuses.at(code),
           .body = http::serialize_json({{"code", code}, {"msg", message}}),
           .content_type = "application/json"};

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "auth/room_configuration.h"
 #include "auth/ticket.h"
 #include "base/assert.h"
 #include "directory/call_record.h"
@@ -305,6 +306,7 @@ std::optional<ClientService::Refusal> ClientService::read_token(const Request& r
   operation.member.identity = claims->identity;
   operation.member.grants = claims->grants;
   operation.member.profile = claims->profile;
+  operation.max_member_count = auth::read_max_member_count(request.token());
   operation.token = get_token_times(*claims);
   operation.issue_time_error = claims->issue_time_error;
   // LiveKit's SDKs that write no issue time could otherwise never admit a kicked identity again.

@@ -78,7 +78,11 @@ OperationResult CallRecord::apply_join(const Operation& operation) {
     predecessor = roster.find_identity(joiner.identity);
   }
   begin_change();
-  if (starts_call) start_call();
+  if (starts_call) {
+    start_call();
+    roster.settings.max_member_count =
+        std::min<uint32_t>(operation.max_member_count, kMaxVisibleMemberCount);
+  }
   if (predecessor != nullptr) remove_member(predecessor->id, RemovalReason::kReplaced);
   record_join_profile(value_, operation);
   proto::TokenTimes token = take_departed_token_times(value_, operation.identity_hash);

@@ -90,6 +90,8 @@ struct Operation {
   // With `has_open_attempt`: why the token is unacceptable. An earlier attempt may have been saved
   // while it was not, and otherwise the operation makes sure that none ever is.
   membership::RefusalReason token_refusal = membership::RefusalReason::kNone;
+  // kJoin: see auth::read_max_member_count.
+  uint32_t max_member_count = 0;
   // kJoin: the token has expired, and is acceptable only as that of this former member, or 0.
   uint64_t previous_incarnation = 0;
   // When the join began and when the request was sent, on the client's monotonic clock.

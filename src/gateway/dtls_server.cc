@@ -22,7 +22,7 @@ struct DtlsServer::State {
         const auto store_datagram = [this](ByteView datagram) {
           datagrams.emplace_back(datagram.begin(), datagram.end());
         };
-        endpoint.emplace(*context, store_datagram, webrtc::DtlsRole::kServer);
+        endpoint.emplace(*context, store_datagram, role);
       }
       result.keys = step(*endpoint);
       if (result.keys) result.record_keys = endpoint->export_record_keys();
@@ -39,6 +39,8 @@ struct DtlsServer::State {
   const std::function<void(TimePoint now, const Result&)> handle_result;
   // Only the media thread uses it. Present once the handshake is over.
   std::optional<std::vector<Bytes>> last_flight;
+  // Constant from the first step on.
+  webrtc::DtlsRole role = webrtc::DtlsRole::kServer;
   // Only the worker uses these three.
   std::optional<webrtc::DtlsEndpoint> endpoint;
   std::vector<Bytes> datagrams;
@@ -73,6 +75,12 @@ void DtlsServer::handle_timeout(TimePoint now) {
     endpoint.handle_timeout();
     return std::nullopt;
   });
+}
+
+void DtlsServer::start_as_client(TimePoint now) {
+  if (poll_time_ != kNever) return;
+  state_->role = webrtc::DtlsRole::kClient;
+  poll_time_ = now;
 }
 
 void DtlsServer::skip_handshake() {

@@ -28,6 +28,8 @@ class DtlsServer {
   bool handle_datagram(TimePoint now, ByteView datagram, const std::string& expected_fingerprint);
   // Repeats an unanswered flight. Call it about every 100 ms until the handshake is complete.
   void handle_timeout(TimePoint now);
+  // For a peer that insists on the server's role. It has no effect once the handshake has begun.
+  void start_as_client(TimePoint now);
   // The keys come from elsewhere, so all datagrams are dropped.
   void skip_handshake();
 

@@ -32,6 +32,8 @@ class IceServer {
 
     const std::string& get_username_fragment() const { return username_fragment_; }
     const std::string& get_password() const { return password_; }
+    // It precedes the first description.
+    void extend_password(const std::string& suffix) { password_ += suffix; }
     // When the last authentic datagram was read, so that the gateway's own backlog is no silence.
     TimePoint get_receive_time() const { return receive_time_; }
     bool has_route() const { return selected_route_.has_value(); }
@@ -54,7 +56,7 @@ class IceServer {
     Handler& handler_;
     InputQueue* input_queue_ = nullptr;
     const std::string username_fragment_;
-    const std::string password_;
+    std::string password_;
     std::vector<IceRoute> routes_;  // In the order of their last checks
     std::optional<IceRoute> selected_route_;
     TimePoint receive_time_;

@@ -134,11 +134,11 @@ void MediaConnection::send_data(ByteView data) {
   ice_.send_batch(record, record.size());
 }
 
-std::optional<TransportHandover> MediaConnection::export_transport() {
+std::optional<TransportHandover> MediaConnection::export_transport(const std::string& secret) {
   if (!data_ || data_->keys.srtp.profile != webrtc::SrtpProfile::kAesGcm) return std::nullopt;
   if (!awaits_route_) data_->transport_sequence = connection_.get_downlink().get_next_sequence();
   data_->keys.highest_ssrc = connection_.get_highest_ssrc();
-  return TransportHandover{seal_transport_keys(resources_, data_->keys),
+  return TransportHandover{seal_transport_keys(resources_, data_->keys, secret),
                            data_->records.get_next_sequence(), data_->transport_sequence,
                            connection_.list_rollover_counts()};
 }
@@ -150,8 +150,10 @@ bool MediaConnection::is_handover_outdated() {
   return count >= kTransportSequenceStep / 2;
 }
 
-bool MediaConnection::continue_transport(const TransportHandover& handover) {
-  const std::optional<TransportKeys> keys = open_transport_keys(resources_, handover.sealed_keys);
+bool MediaConnection::continue_transport(const TransportHandover& handover,
+                                         const std::string& secret) {
+  const std::optional<TransportKeys> keys =
+      open_transport_keys(resources_, handover.sealed_keys, secret);
   if (!keys || handover.record_sequence > kMaxRecordSequence) return false;
   // The offset allows for the clock of the first gateway, and for its SSRCs.
   const int64_t first_ssrc =
@@ -167,6 +169,8 @@ bool MediaConnection::continue_transport(const TransportHandover& handover) {
   connection_.get_downlink().set_next_sequence(handover.transport_sequence +
                                                kTransportSequenceStep);
   dtls_.skip_handshake();
+  ice_.extend_password(secret);
+  connection_.set_ice_password(ice_.get_password());
   return awaits_route_ = true;
 }
 
@@ -231,7 +235,10 @@ void MediaConnection::handle_timeout(TimePoint now) {
     keepalive_time_ = get_next_tick(now, kHeartbeatInterval, keepalive_time_);
     if (!has_sent_datagram_) connection_.send_keepalive();
   }
-  if (!connection_.is_connected()) dtls_.handle_timeout(now);
+  if (!connection_.is_connected()) {
+    if (connection_.is_dtls_client() && ice_.has_route()) dtls_.start_as_client(now);
+    dtls_.handle_timeout(now);
+  }
   connection_.handle_timeout(now);
   if (std::exchange(has_sent_datagram_, false))
     keepalive_time_ = get_next_tick(now, kHeartbeatInterval);

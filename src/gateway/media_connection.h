@@ -41,12 +41,13 @@ class MediaConnection final : private IceServer::Session::Handler {
   // Sends a record of DTLS application data.
   void send_data(ByteView data);
   // Returns nothing unless the connection has data channels, and AES-GCM for them and for SRTP.
-  std::optional<TransportHandover> export_transport();
+  std::optional<TransportHandover> export_transport(const std::string& secret);
   // Whether the browser needs a new result of export_transport.
   bool is_handover_outdated();
   // Continues without a handshake. It precedes the first offer, and the browser needs a new result
-  // of export_transport before the first answer. Returns false if `handover` is unusable.
-  bool continue_transport(const TransportHandover& handover);
+  // of export_transport before the first answer. Returns false if `handover` is unusable. The ICE
+  // password then ends with `secret`.
+  bool continue_transport(const TransportHandover& handover, const std::string& secret);
   // The urgency of its offers and handshake steps.
   void set_request_class(RequestClass request_class) { jobs_->set_request_class(request_class); }
   // It ignores all but ICE checks and alerts from now on.

@@ -10,7 +10,8 @@ constexpr const char* kKeySuffix = " transport";
 
 }  // namespace
 
-std::string seal_transport_keys(CoreResources& resources, const TransportKeys& keys) {
+std::string seal_transport_keys(CoreResources& resources, const TransportKeys& keys,
+                                const std::string& secret) {
   Bytes bytes(sizeof(keys.srtp) + sizeof(keys.records) + sizeof(keys.handshake_time) +
               sizeof(keys.highest_ssrc));
   ByteWriter writer(bytes);
@@ -21,13 +22,15 @@ std::string seal_transport_keys(CoreResources& resources, const TransportKeys& k
   const ResumptionRecord record{resources.host.get_wall_time() + kRecordLifetime,
                                 {},
                                 std::string(as_text(bytes)) + keys.local_fingerprint};
-  return seal_record(resources.config->keys.gateway.front() + kKeySuffix, record, resources.random);
+  return seal_record(resources.config->keys.gateway.front() + kKeySuffix + secret, record,
+                     resources.random);
 }
 
 std::optional<TransportKeys> open_transport_keys(const CoreResources& resources,
-                                                 const std::string& text) {
+                                                 const std::string& text,
+                                                 const std::string& secret) {
   std::vector<std::string> keys = resources.config->keys.gateway;
-  for (std::string& key : keys) key += kKeySuffix;
+  for (std::string& key : keys) key += kKeySuffix + secret;
   const auto record = open_record(keys, resources.host.get_wall_time(), text);
   if (!record) return std::nullopt;
   ByteReader reader(as_bytes(record->state));

@@ -28,9 +28,12 @@ struct TransportHandover {
   std::map<uint32_t, uint32_t> rollover_counts;
 };
 
-std::string seal_transport_keys(CoreResources& resources, const TransportKeys& keys);
-// Returns nothing if `text` is damaged, or has expired.
+// The result opens only with a gateway key and `secret`, which may be empty.
+std::string seal_transport_keys(CoreResources& resources, const TransportKeys& keys,
+                                const std::string& secret);
+// Returns nothing if `text` is damaged, has expired, or has another secret.
 std::optional<TransportKeys> open_transport_keys(const CoreResources& resources,
-                                                 const std::string& text);
+                                                 const std::string& text,
+                                                 const std::string& secret);
 
 }  // namespace listcast::gateway

@@ -54,7 +54,10 @@ std::string PeerConnection::apply_offer(const Offer& offer,
       throw SdpError(fmt::format("section {} does not receive, or is used twice", mid));
     }
   }
-  if (!options.is_local_offer) remote_fingerprint_ = offer.fingerprint;
+  if (!options.is_local_offer && remote_fingerprint_.empty()) {
+    remote_fingerprint_ = offer.fingerprint;
+    local_transport_.is_dtls_client = offer.is_passive;
+  }
   extension_ids_ = offer.extension_ids;
   for (const auto& [ssrc, mid, rid] : options.simulcast_streams) stream_names_[ssrc] = {mid, rid};
   update_receivers(offer, published_mids);

@@ -90,6 +90,9 @@ class PeerConnection {
   // SSRC from `first_ssrc` on has been used with `keys`.
   void continue_session(const SrtpKeys& keys, std::string local_fingerprint, uint32_t first_ssrc,
                         RolloverCounts counts);
+  void set_ice_password(std::string password) { local_transport_.password = std::move(password); }
+  // Whether the first remote description has required that role.
+  bool is_dtls_client() const { return local_transport_.is_dtls_client; }
   uint32_t get_highest_ssrc() const { return last_send_ssrc_ + 1; }
   // Requires is_connected.
   RolloverCounts list_rollover_counts() { return transport_.get_session().list_rollover_counts(); }

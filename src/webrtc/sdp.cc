@@ -295,14 +295,12 @@ void read_fingerprint(const Description& description, Offer& offer) {
   }
 }
 
-// Returns why the gateway's one transport, as the DTLS server, cannot answer, or an empty string.
+// Returns why the gateway's one transport cannot answer, or an empty string.
 std::string_view find_transport_defect(const std::vector<Description>& descriptions) {
   std::set<std::string_view> username_fragments;
   for (const Description& description : descriptions) {
     for (const Attribute& attribute : description.attributes) {
       if (attribute.name == "ice-ufrag") username_fragments.insert(attribute.key);
-      if (attribute.name == "setup" && attribute.key == "passive")
-        return "the offer has a=setup:passive; expected actpass or active";
     }
   }
   if (username_fragments.size() <= 1 || descriptions.front().has_attribute("group")) return "";
@@ -419,6 +417,10 @@ Offer parse_offer(const std::string& text) {
   if (descriptions.size() == 1)
     throw SdpError(fmt::format("expected 1 to {} media sections, found 0", kMaxSectionCount));
   Offer offer{.transport_defect = find_transport_defect(descriptions)};
+  for (const Description& description : descriptions) {
+    for (const Attribute& setup : description.list_attributes("setup"))
+      offer.is_passive |= setup.key == "passive";
+  }
   read_fingerprint(descriptions.front(), offer);
   read_extension_ids(descriptions.front(), offer.extension_ids);
   const ExtensionIds session_extension_ids = offer.extension_ids;
@@ -442,6 +444,7 @@ std::string format_answer(const Offer& offer, std::span<const SectionAnswer> ans
                           const LocalTransport& transport, uint64_t version, bool is_offer) {
   std::string sections;
   std::string bundle;
+  const std::string role = transport.is_dtls_client ? "active" : "passive";
   for (size_t index = 0; index < offer.sections.size(); ++index) {
     const MediaSection& section = offer.sections[index];
     // The first section carries the bundled transport, and Chromium refuses an answer that rejects
@@ -452,12 +455,12 @@ std::string format_answer(const Offer& offer, std::span<const SectionAnswer> ans
                               section.media, section.protocol, section.first_format, section.mid);
       // aiortc refuses an answer in which any section lacks these.
       if (!section.is_stopped && !is_offer) {
-        sections += "a=setup:passive\r\n" + section.first_format_attributes;
+        sections += "a=setup:" + role + "\r\n" + section.first_format_attributes;
         if (section.media != "application") sections += "a=rtcp-mux\r\n";
       }
       continue;
     }
-    sections += format_section(section, answers[index], is_offer ? "actpass" : "passive");
+    sections += format_section(section, answers[index], is_offer ? "actpass" : role);
     if (bundle.empty()) sections += format_candidates(transport);
     bundle += ' ' + section.mid;
   }

@@ -64,6 +64,8 @@ struct Offer {
   std::vector<MediaSection> sections;
   // Why no connection could follow an answer, or empty. It has static storage.
   std::string_view transport_defect;
+  // Whether it has a=setup:passive, and so requires a DTLS client.
+  bool is_passive = false;
 
   // Throws SdpError if there is no such section, or it is rejected.
   const MediaSection& get_section(std::string_view mid) const;
@@ -79,6 +81,7 @@ struct LocalTransport {
   std::string fingerprint;
   // Further candidates, with descending priorities.
   std::vector<SocketAddress> alternative_addresses;
+  bool is_dtls_client = false;
 };
 
 // What this endpoint does in one section. The default is nothing.

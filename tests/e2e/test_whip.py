@@ -128,3 +128,15 @@ def test_encoder_stays_a_member_after_a_drain(make_cluster):
     assert cluster.stop_node(gateway) == 0
     result = cluster.run_command("call", "show", "stage", "--json", exit_code=None)
     check_correct_behavior(result.returncode == 0 and json.loads(result.stdout)["members"])
+
+
+def test_location_has_the_path_of_the_gateways_url(make_cluster):
+    cluster = make_cluster(site_count=1, gateways_per_site=1)
+    url = cluster.get_gateway_url("site-0-gateway-0")
+    name = 'name = "site-0-gateway-0"\n'
+    text = cluster.cluster_file.read_text()
+    cluster.cluster_file.write_text(text.replace(name, f'{name}url = "{url}/media"\n'))
+    cluster.start_all()
+    _, location = send_request("POST", f"{url}/v1/whip", cluster.create_token("stage", "a"), OFFER)
+    assert location.startswith(f"{url}/media/v1/whip/")
+    assert send_request("DELETE", location.replace("/media", ""))[0] == 200

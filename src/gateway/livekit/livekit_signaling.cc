@@ -78,6 +78,7 @@ LiveKitSignaling::LiveKitSignaling(std::shared_ptr<http::WebSocket> websocket,
     token_.state.clear_transports();
     token_.state.clear_sections();
     token_.state.clear_track_settings();
+    token_.state.clear_released_mids();
     token_.state.set_restricts_subscribers(token_.state.restricts_subscribers());
     const JoinRequest join{.token = token_.jwt,
                            .timeout = kJoinTimeout,
@@ -122,7 +123,7 @@ void LiveKitSignaling::handle_event(TimePoint now, const Event& event) {
 
 void LiveKitSignaling::handle_tick(TimePoint now) {
   now_ = now;
-  if (state_ == State::kAwaitingSyncState && has_two_connections_) {
+  if (state_ == State::kAwaitingSyncState && has_two_connections_ && !needs_transport_secret()) {
     resumption_time_ = std::min(resumption_time_, now + kMaxSyncStateDelay);
     if (now >= resumption_time_) resume_membership();
   }
@@ -184,7 +185,13 @@ void LiveKitSignaling::handle_content(const JoinedEvent& event) {
           .send_packet = send_packet,
           .save_state = [this] { refresh_token(); },
           .confirm_text = std::bind_front(&LiveKitSignaling::confirm_text, this)});
-  if (!join_request_.reconnect()) return;
+  if (!join_request_.reconnect()) {
+    // Only this SDK puts its token in a URL, and always sends its SyncState before it negotiates.
+    if (join_request_.client_info().sdk() == lk::ClientInfo::JS)
+      transport_secret_ =
+          get_owner().get_media_connection(ConnectionRole::kMain).get_ice_session().get_password();
+    return;
+  }
   if (!continue_transports()) return end_session(lk::LeaveRequest::RECONNECT, lk::STATE_MISMATCH);
   refresh_token();
 }

@@ -76,6 +76,9 @@ class LiveKitSignaling final : public SignalingSession {
 
   const membership::Roster* find_roster() const;
   std::vector<ConnectionRole> list_roles() const;
+  // Whether the token's keys need the secret of a SyncState.
+  bool needs_transport_secret() const;
+  void read_transport_secret(const lk::SyncState& state);
   bool continue_transports();
   // Also probes a silent path.
   bool has_failed_path();
@@ -137,6 +140,8 @@ class LiveKitSignaling final : public SignalingSession {
   TimePoint resumption_time_ = kNever;
   // The latest that has overtaken the SyncState, with which Flutter's SDK sends it concurrently.
   std::optional<lk::SessionDescription> early_offer_;
+  // See state::Transport. Empty if the keys need none.
+  std::string transport_secret_;
   // The earlier gateway's, until that offer.
   std::string previous_answer_;
   // Those that the token has.

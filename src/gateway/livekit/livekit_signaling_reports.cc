@@ -38,6 +38,7 @@ void LiveKitSignaling::report_changes() {
     enforce_moderation(*member);
   }
   lk::ParticipantUpdate update = view_.take_changes(*roster, member_id_, describe_own_tracks());
+  subscriptions_.set_tracks(view_.get_tracks());
   // The token lists every member that the client may know, whichever message is the last to arrive.
   if (lk::ParticipantUpdate departures = take_departures(update);
       !departures.participants().empty())
@@ -51,7 +52,6 @@ void LiveKitSignaling::report_changes() {
   if (is_current &&
       std::exchange(reported_room_, room_update.room().SerializeAsString()) != reported_room_)
     send_response(&lk::SignalResponse::mutable_room_update, std::move(room_update));
-  subscriptions_.set_tracks(view_.get_tracks());
   if (auto requirement =
           pending_offer_ || awaits_sync_state_ ? std::nullopt : subscriptions_.take_requirement())
     request_sections(std::move(*requirement));

@@ -30,7 +30,11 @@ void LiveKitSignaling::handle_message(TimePoint now, std::string_view message,
   }
   // A gateway is ICE-lite, and needs neither candidates nor a track's later features.
   if (request.message_case() == lk::SignalRequest::MESSAGE_NOT_SET) return;
-  if (state_ == State::kAwaitingSyncState) resume_membership();
+  if (state_ == State::kAwaitingSyncState &&
+      (!needs_transport_secret() || request.has_sync_state() || request.has_leave())) {
+    if (needs_transport_secret()) read_transport_secret(request.sync_state());
+    resume_membership();
+  }
   if (request.has_leave()) return handle_leave();
   if (state_ == State::kJoined) return handle_request(request);
   deferred_size_ += message.size();

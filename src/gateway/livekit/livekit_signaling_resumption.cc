@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kMinProbedSilence = 1500ms;
 constexpr Duration kPathCheckInterval = 250ms;
 constexpr Duration kPathTimeout = 4s;
+// That of an IceServer::Session's own password.
+constexpr size_t kTransportSecretSize = 32;
 // The first with LeaveRequest.action.
 constexpr int kLeaveActionProtocolVersion = 13;
 // Three layers with their retransmissions, of each track.
@@ -30,6 +32,18 @@ std::vector<ConnectionRole> LiveKitSignaling::list_roles() const {
   return {ConnectionRole::kMain};
 }
 
+bool LiveKitSignaling::needs_transport_secret() const {
+  return std::ranges::any_of(token_.state.transports(),
+                             [](const auto& entry) { return entry.second.has_secret(); });
+}
+
+void LiveKitSignaling::read_transport_secret(const lk::SyncState& state) {
+  const std::string_view sdp = (has_two_connections_ ? state.offer() : state.answer()).sdp();
+  const size_t end = sdp.find_first_of("\r\n", sdp.find("a=ice-pwd:"));
+  if (end != std::string_view::npos && end >= kTransportSecretSize)
+    transport_secret_ = sdp.substr(end - kTransportSecretSize, kTransportSecretSize);
+}
+
 bool LiveKitSignaling::continue_transports() {
   return std::ranges::all_of(list_roles(), [&](ConnectionRole role) {
     const livekit::state::Transport& saved = (*token_.state.mutable_transports())[to_integer(role)];
@@ -37,7 +51,8 @@ bool LiveKitSignaling::continue_transports() {
         {saved.sealed_keys(),
          saved.record_sequence(),
          static_cast<uint16_t>(saved.transport_sequence()),
-         {saved.rollover_counts().begin(), saved.rollover_counts().end()}});
+         {saved.rollover_counts().begin(), saved.rollover_counts().end()}},
+        transport_secret_);
   });
 }
 
@@ -135,10 +150,12 @@ void LiveKitSignaling::refresh_token() {
   token_.state.set_roster_version(roster_version);
   *token_.state.mutable_track_hashes() = {track_hashes.begin(), track_hashes.end()};
   for (const ConnectionRole role : list_roles()) {
-    const auto handover = get_owner().get_media_connection(role).export_transport();
+    const auto handover =
+        get_owner().get_media_connection(role).export_transport(transport_secret_);
     if (!handover) continue;
     livekit::state::Transport& saved = (*token_.state.mutable_transports())[to_integer(role)];
     saved.set_sealed_keys(handover->sealed_keys);
+    saved.set_has_secret(!transport_secret_.empty());
     saved.set_record_sequence(handover->record_sequence);
     saved.set_transport_sequence(handover->transport_sequence);
     *saved.mutable_rollover_counts() = {handover->rollover_counts.begin(),

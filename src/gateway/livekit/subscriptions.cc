@@ -39,7 +39,7 @@ void LiveKitSubscriptions::set_tracks(std::map<std::string, Track> tracks) {
   }
   tracks_ = std::move(tracks);
   for (const auto& [mid, sid] : assigned_sids_) {
-    if (!tracks_.contains(sid)) released_mids_.insert(mid);
+    if (!tracks_.contains(sid)) has_unsaved_settings_ |= released_mids_.insert(mid).second;
   }
 }
 
@@ -49,12 +49,16 @@ LiveKitSubscriptions::Settings* LiveKitSubscriptions::find_or_add_settings(const
 }
 
 void LiveKitSubscriptions::apply_subscription(const lk::UpdateSubscription& request) {
-  for (const std::string& sid : request.track_sids()) {
+  const auto set_subscribed = [&](const std::string& sid) {
     if (Settings* settings = find_or_add_settings(sid))
       settings->is_subscribed = request.subscribe();
-  }
+  };
+  std::ranges::for_each(request.track_sids(), set_subscribed);
+  // Go's SDK has only these.
+  for (const lk::ParticipantTracks& participant : request.participant_tracks())
+    std::ranges::for_each(participant.track_sids(), set_subscribed);
   for (const auto& [mid, sid] : assigned_sids_) {
-    if (!is_subscribed(sid)) released_mids_.insert(mid);
+    if (!is_subscribed(sid)) has_unsaved_settings_ |= released_mids_.insert(mid).second;
   }
 }
 
@@ -69,6 +73,7 @@ void LiveKitSubscriptions::apply_settings(const lk::UpdateTrackSettings& request
 
 void LiveKitSubscriptions::save_state(livekit::state::ReconnectionState& state) {
   has_unsaved_settings_ = false;
+  state.mutable_released_mids()->Assign(released_mids_.begin(), released_mids_.end());
   state.clear_track_settings();
   for (const auto& [sid, settings] : settings_) {
     if (settings.video == VideoSettings{} || state.track_settings_size() == kMaxSavedSettingsCount)
@@ -81,6 +86,7 @@ void LiveKitSubscriptions::save_state(livekit::state::ReconnectionState& state) 
 }
 
 void LiveKitSubscriptions::restore_state(const livekit::state::ReconnectionState& state) {
+  released_mids_ = {state.released_mids().begin(), state.released_mids().end()};
   for (const auto& [sid, saved] : state.track_settings()) {
     Settings* settings = find_or_add_settings(sid);
     if (settings == nullptr) continue;
@@ -120,6 +126,7 @@ bool LiveKitSubscriptions::is_subscribed(const std::string& sid) const {
 
 void LiveKitSubscriptions::complete_offer(OfferRequest& request) {
   const std::set<std::string> released_mids = std::exchange(released_mids_, {});
+  has_unsaved_settings_ |= !released_mids.empty();
   const std::map<std::string, std::string> previous_sids = std::exchange(assigned_sids_, {});
   std::map<std::string, const Track*> unassigned_tracks;  // By sid
   for (const auto& [sid, track] : tracks_) {

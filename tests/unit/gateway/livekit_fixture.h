@@ -7,6 +7,7 @@
 #include <regex>
 
 #include "gateway/livekit/livekit_signaling.h"
+#include "gateway/resumption_record.h"
 #include "tests/support/webrtc_offer.h"
 #include "tests/unit/gateway/gateway_fixture.h"
 #include "webrtc/secure_transport.h"
@@ -40,15 +41,17 @@ inline lk::SignalRequest make_publishing_offer(const std::string& track_id) {
 
 // The ICE, DTLS and SRTP of a client's peer connection.
 struct ClientTransport {
-  explicit ClientTransport(testing::MemoryNetwork::Port& bound_port) : port(bound_port) {}
+  ClientTransport(testing::MemoryNetwork::Port& bound_port, webrtc::DtlsRole dtls_role)
+      : port(bound_port), role(dtls_role) {}
 
   testing::MemoryNetwork::Port& port;
+  const webrtc::DtlsRole role;
   SocketAddress gateway_address;
   webrtc::Counters counters;
   webrtc::SecureTransport transport{
       get_client_context(),
       [this](ByteView datagram, size_t) { port.send_datagram(gateway_address, datagram); },
-      counters, webrtc::DtlsRole::kClient};
+      counters, role};
   // Of the authentic RTP packets.
   std::set<uint32_t> ssrcs;
   std::vector<uint16_t> transport_sequences;
@@ -128,9 +131,9 @@ class LiveKitFixture : public GatewayFixture {
     return client.take_responses(lk::SignalResponse::kAnswer).at(0).answer();
   }
 
-  ClientTransport& add_transport() {
+  ClientTransport& add_transport(webrtc::DtlsRole role = webrtc::DtlsRole::kClient) {
     return transports_.emplace_back(
-        network_.bind(SocketAddress::from_ipv4(0x0e000001 + transports_.size(), 1)));
+        network_.bind(SocketAddress::from_ipv4(0x0e000001 + transports_.size(), 1)), role);
   }
 
   // Makes an ICE check, and a handshake unless there has been one. `sdp` is the gateway's.
@@ -185,6 +188,13 @@ class LiveKitFixture : public GatewayFixture {
     const auto published = client.take_responses(lk::SignalResponse::kTrackPublished);
     return published.empty() ? client.take_responses(lk::SignalResponse::kRequestResponse).at(0)
                              : published.at(0);
+  }
+
+  std::optional<ResumptionRecord> open_transport_without_secret(const livekit::AccessToken& token) {
+    const std::vector keys{
+        cluster::select_keys(cluster_.keys, cluster::KeyRole::kGateway).gateway.front() +
+        " transport"};
+    return open_record(keys, get_wall_time(), token.state.transports().at(0).sealed_keys());
   }
 
   // As a new client sees them.

@@ -1,5 +1,4 @@
 // When a LiveKit client's membership ends, and what a rebuilt connection keeps.
-#include "gateway/resumption_record.h"
 #include "tests/unit/gateway/livekit_fixture.h"
 #include "webrtc/dtls_records.h"
 
@@ -36,13 +35,7 @@ class LiveKitMembershipTest : public LiveKitFixture {
 
   // Sends the close_notify of the connection that `token` continues.
   void close_transport(const livekit::AccessToken& token) {
-    const std::vector<std::string> keys{
-        cluster::select_keys(cluster_.keys, cluster::KeyRole::kGateway).gateway.front() +
-        " transport"};
-    const std::string state =
-        open_record(keys, get_wall_time(), token.state.transports().at(0).sealed_keys())
-            .value()
-            .state;
+    const std::string state = open_transport_without_secret(token).value().state;
     ByteReader reader(as_bytes(state));
     reader.read<webrtc::SrtpKeys>();
     const auto [inbound, outbound] = reader.read<webrtc::RecordKeys>();

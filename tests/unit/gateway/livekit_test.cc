@@ -1,4 +1,5 @@
 // LiveKit's signaling against a gateway core. tests/e2e/test_livekit.py has the real SDKs.
+#include "tests/support/known_issue.h"
 #include "tests/unit/gateway/livekit_fixture.h"
 
 namespace listcast::gateway::livekit_testing {
@@ -80,6 +81,114 @@ TEST_P(LiveKitTest, EachUseOfOneTokenGetsHigherSsrcs) {
         webrtc::parse_offer(negotiate_sections(second, 1).sdp()).sections.at(1).ssrcs;
     EXPECT_GT(ssrcs.at(0), std::exchange(highest_ssrc, ssrcs.at(1)) + 100);
   }
+}
+
+TEST_P(LiveKitTest, SimultaneousUsesOfOneTokenGetDifferentSsrcs) {
+  add_browser(1);
+  const Client first = connect_client({create_token("ann")});
+  connect_transport(add_transport(), negotiate_sections(first, 1).sdp());
+  const livekit::AccessToken token = first.take_token();
+  const std::array clients{connect_client(token, true, 0), connect_client(token, true, 1)};
+  for (const Client& client : clients) client.send_offer(1);
+  run_for(500ms);
+  std::set<uint32_t> ssrcs;
+  for (const Client& client : clients) {
+    const std::string sdp = client.take_responses(lk::SignalResponse::kAnswer).at(0).answer().sdp();
+    ssrcs.insert(webrtc::parse_offer(sdp).sections.at(1).ssrcs.at(0));
+  }
+  testing::expect_known_issue([&] { EXPECT_THAT(ssrcs, SizeIs(2)); });
+}
+
+TEST_P(LiveKitTest, BrowsersTokenAndTheGatewayKeyDoNotOpenItsTransport) {
+  sdk_ = lk::ClientInfo::JS;
+  add_browser(1);
+  Client client = connect_client({create_token("ann")});
+  lk::SessionDescription answer = negotiate_sections(client, 1);
+  ClientTransport& transport = add_transport();
+  connect_transport(transport, answer.sdp());
+  for (const size_t gateway_index : {1, 0}) {
+    const livekit::AccessToken token = client.take_token();
+    EXPECT_FALSE(open_transport_without_secret(token));
+    client = connect_client(token, true, gateway_index);
+    lk::SignalRequest request;
+    request.mutable_track_setting();
+    client.send_request(request);
+    *request.mutable_sync_state()->mutable_answer() = answer;
+    client.send_request(request);
+    answer = negotiate_sections(client, 1);
+    transport.ssrcs.clear();
+    connect_transport(transport, answer.sdp(), gateway_index);
+    EXPECT_THAT(transport.ssrcs, SizeIs(2));
+  }
+}
+
+TEST_P(LiveKitTest, NativeTokenAndTheGatewayKeyDoNotOpenItsTransport) {
+  const Client client = connect_client({create_token("ann")});
+  connect_transport(add_transport(), negotiate_sections(client, 1).sdp());
+  const bool is_opened = open_transport_without_secret(client.take_token()).has_value();
+  testing::expect_known_issue([&] { EXPECT_FALSE(is_opened); });
+}
+
+// FFmpeg's WHIP muxer makes such an offer.
+TEST_P(LiveKitTest, ConnectsAsTheDtlsClientOfAPassiveOffer) {
+  const Client client = connect_client({create_token("ann")});
+  lk::SignalRequest request = make_publishing_offer("cid");
+  *request.mutable_offer()->mutable_sdp() += "a=setup:passive\r\n";
+  client.send_request(request);
+  run_for(100ms);
+  const std::string sdp = client.take_responses(lk::SignalResponse::kAnswer).at(0).answer().sdp();
+  EXPECT_EQ(find_attribute(sdp, "setup:"), "active");
+  ClientTransport& transport = add_transport(webrtc::DtlsRole::kServer);
+  connect_transport(transport, sdp);
+  EXPECT_TRUE(transport.transport.is_connected());
+}
+
+// A client binds a track to a section only when an answer adds it there.
+TEST_P(LiveKitTest, TrackThatReturnsDuringAnInterruptionLeavesItsSectionFirst) {
+  client::Participant& sender = add_participant(0);
+  sender.core.join(now());
+  const TrackConfig camera{TrackKind::kVideo, "vp8", "camera"};
+  const uint8_t track_id = sender.core.publish_track(now(), camera).track_id;
+  const Client first = connect_client({create_token("ann")});
+  const lk::SessionDescription answer = negotiate_sections(first, 1);
+  connect_transport(add_transport(), answer.sdp());
+  ASSERT_TRUE(answer.mid_to_track_id().contains("1"));
+  sender.core.unpublish_track(now(), track_id);
+  run_for(1s);
+  const livekit::AccessToken token = first.take_token();
+  sender.core.publish_track(now(), camera);
+  const Client second = connect_client(token, true, 1);
+  lk::SignalRequest request;
+  *request.mutable_sync_state()->mutable_answer() = answer;
+  second.send_request(request);
+  run_for(1s);
+  EXPECT_FALSE(negotiate_sections(second, 1).mid_to_track_id().contains("1"));
+  EXPECT_THAT(second.take_responses(lk::SignalResponse::kMediaSectionsRequirement), SizeIs(1));
+  EXPECT_TRUE(negotiate_sections(second, 1).mid_to_track_id().contains("1"));
+}
+
+TEST_P(LiveKitTest, RepublishedTrackHasAnotherSid) {
+  const Client client = connect_client({create_token("ann")});
+  const std::string sid = add_track(client, lk::CAMERA).track_published().track().sid();
+  client.send_request(make_publishing_offer("cid"));
+  lk::SignalRequest offer = make_publishing_offer("cid");
+  offer.mutable_offer()->set_sdp(
+      std::regex_replace(offer.offer().sdp(), std::regex("a=sendonly"), "a=inactive"));
+  client.send_request(offer);
+  run_for(1s);
+  const std::string next_sid = add_track(client, lk::CAMERA).track_published().track().sid();
+  testing::expect_known_issue([&] { EXPECT_NE(next_sid, sid); });
+}
+
+// Go's SDK names tracks only in this way.
+TEST_P(LiveKitTest, SubscriptionAppliesToTheTracksOfParticipants) {
+  add_browser(1);
+  const Client client = connect_client({create_token("ann")});
+  lk::SignalRequest request;
+  request.mutable_subscription()->add_participant_tracks()->add_track_sids(
+      negotiate_sections(client, 1).mid_to_track_id().at("1"));
+  client.send_request(request);
+  EXPECT_FALSE(negotiate_sections(client, 1).mid_to_track_id().contains("1"));
 }
 
 // Flutter's SDK sends both concurrently.

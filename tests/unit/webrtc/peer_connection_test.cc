@@ -174,10 +174,8 @@ TEST_F(PeerConnectionTest, StreamWithoutAMidOrAListedSsrcIsFoundByItsPayloadType
 }
 
 TEST_F(PeerConnectionTest, RefusesAnOfferWhoseTransportsCouldNotConnect) {
-  for (const char* lines : {"a=setup:passive\r\n", "a=ice-ufrag:a\r\na=ice-ufrag:b\r\n"}) {
-    const Offer offer = parse_offer(testing::kWebRtcOffer + std::string(lines));
-    EXPECT_THROW(apply_offer(offer, {}), SdpError);
-  }
+  const std::string lines = "a=ice-ufrag:a\r\na=ice-ufrag:b\r\n";
+  EXPECT_THROW(apply_offer(parse_offer(testing::kWebRtcOffer + lines), {}), SdpError);
 }
 
 TEST_F(PeerConnectionTest, ThumbnailLacksTheTopTemporalLayerButNoSequenceNumber) {
