@@ -31,4 +31,13 @@ would still leave a log that 0.4.0 wrote.
 Otherwise the node refuses to start, and changes neither file. Discarding the log would be wrong if every peer has rebooted five times since the last checkpoint, which also leaves no common lineage.
 `LogOfAnotherDatabaseIsRefusedAndChangesNothing` fails without the check.
 
-**Limit.** A log of another database passes if its position is higher, and its node has no peers or knows the same lineages of them. In the second case those peers kept their disks.
+## V20 (J10): two databases that release 0.4.0 created
+
+An independent tester showed that check's limit: a log with a higher position, on a node without peers, replaced a restored file, and a kicked token joined.
+
+**Fix.** The first start rewrites a database without a creation id, so every later copy and log has one. The rewrite is atomic, because adding a column would leave the node's own log with an id beside a file without one.
+Files that 0.5.0 or 0.6.0 left without an id are also compared by their directory ids.
+
+**Tests.** `LogOfAnotherUpgradedDatabaseIsDiscarded` and the third case of `LogOfAnotherDatabaseIsRefusedAndChangesNothing` failed before. `UpgradeKeepsTheDiskCurrent` guards the rewrite. **Cost.** One rewrite of such a database.
+
+**Limit** (`KnownIssueLogOfRelease040WithAHigherPositionIsApplied`). If earlier releases wrote both the file and the log, without different directory ids, the log passes if its position is higher, and its node has no peers or knows the same lineages of them. In the second case those peers kept their disks.

@@ -13,11 +13,13 @@
 | A reboot lies between the copy and the rollback, and the witness is a node | Positions of two lineages were not compared | A node announces the disks from which its lineage descends |
 | One replica kept running, and was cut off | That cold start was not recorded | It is. Each commit of the ended timeline has a voter that was read after its restart. |
 
-Even a witness that worked spoke up to 20 s after the shard had begun to serve. For 21 s after a cold start, a token from before it now waits (`must_await_witnesses`).
+Even a witness that worked spoke up to 20 s after the shard had begun to serve. For 2 s after a cold start, every use of a token now waits (`must_await_witnesses`). The members that the disks list are asked to reconnect in that time,
+and all others probe every 1.2 s once an outage has taken 140 s.
 
 | Other option | Finding |
 |---|---|
-| Every join waits | Built first. It closes the rest of the gap, and costs every true power loss 21 s of joins. `faults/directory-power-loss` requires a join within 1 s from 3 s after the start, and 14 unit tests failed. No lost kick can have revoked a new token. |
+| Every join waits for 21 s, the longest poll interval | Built first. It closes the rest of the gap, and costs every true power loss 21 s of joins. `faults/directory-power-loss` requires a join within 1 s from 3 s after the start, and 14 unit tests failed. |
+| Only tokens from before the cold start wait for 21 s | Built second. That scenario and the stored data tests use such tokens, as most users do after a short outage. A new token also escaped a lost mute. |
 | Any receipt of an unknown timeline stops the shard | When the right disks return, the members of the rolled-back timeline would stop them too. The inherited counter tells the two apart: the right disks have more than that timeline began with. |
 | A list of ancestors in each receipt | 60 bytes more in each push, for the same result |
 | A replica of the shard as the witness across a reboot | Built. One disk of an abandoned history marked the two right ones as old (`AbandonedBackupTest`). Its timeline already stops the cold start. |
@@ -25,8 +27,8 @@ Even a witness that worked spoke up to 20 s after the shard had begun to serve. 
 
 **Tests.** `SnapshotTest` and `ColdStartsSnapshotTest`: 12 new cases failed on release 0.6.0. `PowerLossesDuringChangesStopNoShard` and 1,076 simulator seeds with directory faults stopped no shard needlessly.
 
-**Cost.** After a power loss on a majority, a token that was issued before the recovery, or has no `iat`, joins up to 22 s later. A receipt has 11 to 14 more bytes, and a challenge up to 200. Replicas of 0.6.0 cannot verify the new receipts.
+**Cost.** After a power loss on a majority, joins resume 2 s later. A receipt has 11 to 14 more bytes, and a challenge up to 200. Replicas of 0.6.0 cannot verify the new receipts.
 If the right disks return to a shard that had not changed since the copy, and the old ones have saved a change meanwhile, its witness stops the shard, because that change is lost.
 
-**Open.** A new token is admitted before a member has polled, so a lost mute does not hold for that time (`KnownIssueNewTokenJoinsBeforeTheWitnessPolls`). A node is no witness if the replicas rebooted both between the copy and the
-rollback and again afterwards (the last case of `NodeOfOtherShardsStopsTheShard`). Copies from before a restore have another origin, so no member shows them old.
+**Open.** After an outage of under 140 s, a member that joined after the copies is up to 20 s late, and kicked tokens are admitted until then (`KnownIssueLaterMemberIsLateAfterAShortOutage`). A node is no witness if the replicas rebooted both between the copy and the
+rollback and again afterwards (the last case of `NodeOfOtherShardsStopsTheShard`), nor is a member if the shard also changed between those later cold starts. Copies from before a restore have another origin, so no member shows them old.

@@ -7,6 +7,7 @@
 #include "admin/admin_client.h"
 #include "cluster/cluster_file.h"
 #include "cluster/keys_file.h"
+#include "cluster/unused_keys.h"
 #include "io/clock.h"
 #include "lab/network/batch_sender.h"
 #include "lab/network/socket_group.h"
@@ -63,7 +64,9 @@ void NodeGroup::set_paused(bool is_paused) {
 void NodeGroup::wait_until_ready() const {
   std::vector<cluster::NodeSummary> nodes = cluster::list_nodes(cluster_.config);
   nodes.resize(get_size());
-  launch::ClusterStartup(nodes, cluster_.keys.admin.front()).wait_until_ready(kReadinessTimeout);
+  launch::ClusterStartup(nodes, cluster_.keys.admin.front(),
+                         cluster::compute_unused_key_proof(cluster_.keys))
+      .wait_until_ready(kReadinessTimeout);
 }
 
 bool NodeGroup::run_backup_command(const std::string& action, const std::string& flag) const {

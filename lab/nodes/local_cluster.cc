@@ -4,6 +4,7 @@
 
 #include "cluster/cluster_file.h"
 #include "cluster/keys_file.h"
+#include "cluster/unused_keys.h"
 #include "lab/nodes/cluster_generation.h"
 #include "lab/nodes/gateway_hops.h"
 #include "lab/nodes/socket_drops.h"
@@ -40,7 +41,8 @@ LocalCluster::LocalCluster(const ClusterLayout& layout, const cluster::Generated
       config_(cluster.config),
       admin_token_(cluster.keys.admin.front()),
       processes_(layout.nodes.size() + 1),
-      startup_(list_serving_nodes(cluster.config), admin_token_) {
+      startup_(list_serving_nodes(cluster.config), admin_token_,
+               cluster::compute_unused_key_proof(cluster.keys)) {
   const std::filesystem::path node_directory = output_directory / "nodes";
   const NodeSettings settings{{program, node_directory / "cluster.toml",
                                node_directory / "keys.toml", output_directory / "logs"},

@@ -9,6 +9,7 @@
 #include "cluster/keys_file.h"
 #include "cluster/reload.h"
 #include "cluster/text_file.h"
+#include "cluster/unused_keys.h"
 #include "cluster/validate.h"
 #include "cluster/versioned_config.h"
 
@@ -74,6 +75,7 @@ class GenerateCommand final : public Command {
       cluster::save_versioned_config(cluster_file, cluster::make_base_config(config));
       cluster::save_versioned_config(get_base_file(cluster_file),
                                      cluster::make_base_config(config));
+      cluster::save_unused_key_proof(cluster_file, keys);
     } catch (const std::system_error&) {
       for (const std::filesystem::path& file : {cluster_file, keys_file}) {
         if (std::filesystem::exists(file))

@@ -1,10 +1,13 @@
 #include <fmt/format.h>
 
 #include <CLI/App.hpp>
+#include <atomic>
+#include <thread>
 
 #include "admin/visit_concurrently.h"
 #include "cli/common_options.h"
 #include "cli/directory_nodes.h"
+#include "cluster/unused_keys.h"
 
 namespace listcast::cli {
 namespace {
@@ -15,9 +18,8 @@ bool has_data(const NodeReport& report) {
   return has_disk_report(report) && !report.status.at("disk").at("blank");
 }
 
-// Waits up to `timeout` for all nodes to answer, and creates an empty directory on their disks. If
-// one has data, it changes nothing and returns that node's name. Can be repeated after an error.
-std::optional<std::string> initialize_directory(const DirectoryNodes& nodes, Duration timeout) {
+// Waits up to `timeout` for all nodes to answer. If one has data, it returns that node's name.
+std::optional<std::string> find_disk_with_data(const DirectoryNodes& nodes, Duration timeout) {
   const std::vector<NodeReport> reports = nodes.wait_for_reports(
       [](const auto& latest) {
         return std::ranges::any_of(latest, has_data) ||
@@ -27,8 +29,18 @@ std::optional<std::string> initialize_directory(const DirectoryNodes& nodes, Dur
   if (const auto report = std::ranges::find_if(reports, has_data); report != reports.end())
     return nodes.get_name(report - reports.begin());
   nodes.require_disk_reports(reports);
-  admin::visit_concurrently(nodes.get_count(), [&](size_t index) { nodes.initialize_disk(index); });
   return std::nullopt;
+}
+
+// Returns whether the new directory refuses the earlier tokens. Can be repeated after an error.
+bool initialize_disks(const DirectoryNodes& nodes, const std::string& unused_key_proof) {
+  std::atomic<bool> revokes_tokens = false;
+  admin::visit_concurrently(nodes.get_count(), [&](size_t index) {
+    if (nodes.initialize_disk(index, unused_key_proof)) revokes_tokens = true;
+  });
+  // A token whose `iat` has whole seconds is new only in the next second.
+  if (revokes_tokens) std::this_thread::sleep_for(1s);
+  return revokes_tokens;
 }
 
 class InitCommand final : public Command {
@@ -38,18 +50,28 @@ class InitCommand final : public Command {
                    "Seconds to wait for the nodes to answer, and then to be ready")
         ->check(CLI::Range(1U, 86400U))
         ->capture_default_str();
+    app.add_flag("--keep-tokens", keeps_tokens_,
+                 "Admit the tokens that were issued earlier. Only if no directory has run with "
+                 "these token keys: its kicks would be undone");
     options_.add_all_options(app);
     app.footer("Exits with 6, and changes nothing, if any directory node has data.");
   }
 
   ExitCode run_command() override {
-    const DirectoryNodes nodes(options_.load_config(), options_.load_keys());
-    if (const auto node_name = initialize_directory(nodes, 1s * wait_seconds_)) {
+    const cluster::ClusterKeys keys = options_.load_keys();
+    if (keeps_tokens_ && keys.token.empty())
+      throw cluster::ConfigError("--keep-tokens needs a keys file with a [[token]] key");
+    const DirectoryNodes nodes(options_.load_config(), keys);
+    const std::optional<std::string> node_name = find_disk_with_data(nodes, 1s * wait_seconds_);
+    const std::string proof = cluster::take_unused_key_proof(options_.get_cluster_file());
+    if (node_name) {
       throw CommandError(ExitCode::kCheckFailed,
                          fmt::format("the directory is already initialized: {} has data. If its "
                                      "shards are stopped, `listcast status` names the remedy",
                                      *node_name));
     }
+    const bool revokes_tokens =
+        initialize_disks(nodes, keeps_tokens_ ? cluster::compute_unused_key_proof(keys) : proof);
     const std::vector<NodeReport> reports = nodes.wait_for_reports(
         [](const auto& latest) { return std::ranges::all_of(latest, is_ready); },
         1s * wait_seconds_);
@@ -60,14 +82,20 @@ class InitCommand final : public Command {
                       nodes.get_name(report - reports.begin()), report->state, report->detail));
     }
     const std::string& name = nodes.get_config().name;
-    options_.print_result({{"name", name}, {"node_count", nodes.get_count()}},
-                          fmt::format("The directory of cluster {} is initialized\n", name));
+    const char* notice =
+        revokes_tokens ? "An earlier directory may have used these keys, so every token that was "
+                         "issued until now is refused, as after a restore\n"
+                       : "";
+    options_.print_result(
+        {{"name", name}, {"node_count", nodes.get_count()}, {"revokes_tokens", revokes_tokens}},
+        fmt::format("The directory of cluster {} is initialized\n{}", name, notice));
     return ExitCode::kSuccess;
   }
 
  private:
   CommonOptions options_;
   uint32_t wait_seconds_ = 30;
+  bool keeps_tokens_ = false;
 };
 
 const Registration<InitCommand> kInit("directory init",

@@ -10,6 +10,7 @@
 #include "cluster/config_error.h"
 #include "cluster/key_roles.h"
 #include "cluster/reload.h"
+#include "cluster/unused_keys.h"
 #include "io/clock.h"
 #include "monitor/shard_health.h"
 
@@ -45,10 +46,13 @@ DirectoryNodes::DirectoryNodes(cluster::ClusterConfig config, cluster::ClusterKe
   peer_keys_.admin = cluster::list_peer_tokens(files_.keys);
 }
 
-void DirectoryNodes::initialize_disk(size_t node_index) const {
-  send_signed_request(nodes_[node_index], files_.keys, [](const admin::AdminClient& client) {
-    client.request_json(admin::Method::kPost, "/v1/initialize");
+bool DirectoryNodes::initialize_disk(size_t node_index, const std::string& unused_key_proof) const {
+  nlohmann::json answer;
+  send_signed_request(nodes_[node_index], files_.keys, [&](const admin::AdminClient& client) {
+    answer = client.request_json(admin::Method::kPost, "/v1/initialize",
+                                 {{cluster::kUnusedKeyParameter, unused_key_proof}});
   });
+  return answer.value("revokes_tokens", false);
 }
 
 void DirectoryNodes::require_link_key() {

@@ -28,7 +28,8 @@ class DirectoryNodes {
   size_t get_quorum_size() const { return config_.directory.replica_count / 2 + 1; }
   const std::string& get_name(size_t node_index) const { return nodes_[node_index].name; }
 
-  void initialize_disk(size_t node_index) const;
+  // Returns whether the node refuses the earlier tokens. See cluster/unused_keys.h.
+  bool initialize_disk(size_t node_index, const std::string& unused_key_proof) const;
   // Throws ConfigError if the keys lack the one that send_request and fetch_shard seal with. The
   // reports' status is sealed too from then on. Not thread-safe.
   void require_link_key();

@@ -11,6 +11,7 @@
 #include "cluster/cluster_file.h"
 #include "cluster/keys_file.h"
 #include "cluster/reload.h"
+#include "cluster/unused_keys.h"
 #include "gateway/gateway_config.h"
 #include "io/clock.h"
 #include "node/turn_server.h"
@@ -65,7 +66,8 @@ void LocalCluster::apply_cluster_file() {
     const cluster::ClusterKeys keys = cluster::load_cluster_keys(paths_.keys_file);
     if (keys.admin.empty())
       throw cluster::ConfigError(paths_.keys_file.string() + " has no [[admin]] token");
-    startup_.emplace(list_nodes(config), keys.admin.front());
+    startup_.emplace(list_nodes(config), keys.admin.front(),
+                     cluster::take_unused_key_proof(paths_.cluster_file));
   } else {
     cluster::check_directory_reload(config_, config);
   }

@@ -14,6 +14,7 @@
 #include "cluster/keys_file.h"
 #include "cluster/node_list.h"
 #include "cluster/text_file.h"
+#include "cluster/unused_keys.h"
 #include "cluster/versioned_config.h"
 #include "crypto/keys.h"
 
@@ -156,6 +157,7 @@ void replace_generated_cluster(const fs::path& directory, const cluster::Cluster
   for (const fs::path& path : generated_paths) fs::remove_all(path);
   cluster::save_cluster_keys(directory / kKeysFileName, keys);
   cluster::save_versioned_config(directory / kClusterFileName, cluster::make_base_config(config));
+  cluster::save_unused_key_proof(directory / kClusterFileName, keys);
   cluster::write_text_file(directory / kMarkerFileName, compute_file_digest(directory),
                            fs::perms::owner_read | fs::perms::owner_write);
 }

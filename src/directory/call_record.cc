@@ -61,8 +61,8 @@ OperationResult CallRecord::apply_operation(const Operation& operation) {
       operation.kind != Kind::kEraseEvents && get_roster().members.empty()) {
     return {Status::kRefused, RefusalReason::kNoMajority};
   }
-  if (const int64_t end_ms = get_value().scheduled_end_ms();
-      end_ms != 0 && WallTime(1ms * end_ms) <= clock_.now) {
+  if (get_value().scheduled_end_ms() != 0 &&
+      get_time_until_end(get_value(), get_unrecorded_age(), clock_.now) <= 0s) {
     begin_change();
     last_reason_ = RemovalReason::kExpired;
     end_call();
@@ -241,6 +241,9 @@ void CallRecord::begin_change() {
   value_ = *base_;
   age_departures(value_, base_age_);
   age_revocations(value_, base_age_);
+  value_.set_remaining_timeout_ms(
+      value_.remaining_timeout_ms() -
+      std::min<uint64_t>(value_.remaining_timeout_ms(), base_age_ / 1ms));
   // A removed member may get only a later roster or its proof, and needs the reason.
   std::erase_if(get_roster().removals, [&](const membership::Removal& removal) {
     return std::ranges::none_of(value_.departures(), [&](const proto::Departure& departure) {

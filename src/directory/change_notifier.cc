@@ -182,10 +182,13 @@ std::vector<const proto::MemberSecret*> ChangeNotifier::list_uninformed_members(
     const DeliveryCheck& check, const UndeliveredCall& call, const Register& entry) const {
   const std::span<ClientSession* const> watchers = watches_.get_watchers(check.call_name);
   std::vector<const proto::MemberSecret*> members;
+  // The member whose join was the latest change on this disk may know of later ones.
+  const bool needs_witnesses =
+      !check.shard->is_recovered || check.shard->timeline.awaits_witnesses();
   const auto add_if_uninformed = [&](const proto::MemberSecret& member) {
     const auto reported = call.reported_versions.find(member.incarnation());
     const bool is_informed =
-        member.join_version() >= check.version ||
+        (!needs_witnesses && member.join_version() >= check.version) ||
         (reported != call.reported_versions.end() && reported->second >= check.version) ||
         std::ranges::any_of(watchers, [&](const ClientSession* client) {
           return client->incarnation == member.incarnation() &&

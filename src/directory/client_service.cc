@@ -464,7 +464,7 @@ void ClientService::submit_request(ClientSession& client, const Request& request
     }
     // The client repeats a pending request.
     if (operation.presents_token() && kind != Request::LEAVE &&
-        must_await_witnesses(*client.shard, operation.token)) {
+        must_await_witnesses(*client.shard, context_.now)) {
       return send_pending_response(client, request_id);
     }
     client.pending_attempts[request_id] = request.attempt();

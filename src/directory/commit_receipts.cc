@@ -87,9 +87,8 @@ void CommitReceipts::check_receipt(ClientSession& client) {
   }
 }
 
-bool must_await_witnesses(const Shard& shard, const proto::TokenTimes& token) {
-  return shard.is_recovered && shard.timeline.awaits_witnesses() &&
-         token.issue_ms() < shard.timeline.start_time_ms();
+bool must_await_witnesses(const Shard& shard, TimePoint now) {
+  return shard.is_recovered && shard.timeline.awaits_witnesses() && now < shard.witness_deadline;
 }
 
 }  // namespace listcast::directory

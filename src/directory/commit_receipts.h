@@ -26,8 +26,8 @@ class CommitReceipts {
   const std::function<void(Shard&)> stop_shard_;
 };
 
-// Whether a use of `token` has to wait: a kick that the latest cold start has not found may have
-// revoked it, and a running witness may yet show that.
-bool must_await_witnesses(const Shard& shard, const proto::TokenTimes& token);
+// Whether every use of a token has to wait, because a running witness may yet show that the latest
+// cold start has lost a kick or a mute.
+bool must_await_witnesses(const Shard& shard, TimePoint now);
 
 }  // namespace listcast::directory

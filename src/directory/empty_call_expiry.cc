@@ -16,7 +16,8 @@ std::optional<Duration> find_remaining_time(const NodeContext& context, Shard* s
   const Register* entry = shard != nullptr ? shard->find_register(call_name) : nullptr;
   if (entry == nullptr || !entry->value || entry->value->scheduled_end_ms() == 0)
     return std::nullopt;
-  return WallTime(1ms * entry->value->scheduled_end_ms()) - context.get_wall_time() +
+  return get_time_until_end(*entry->value, context.now - entry->value_time,
+                            context.get_wall_time()) +
          kAttemptInterval * static_cast<int>(shard->own_slot);
 }
 

@@ -175,13 +175,14 @@ void RecordDatabase::open_database(StoredState& state) {
     if (!is_corruption(error)) throw;
     damage_ = error.what();
   }
-  if (state.is_current) return;
+  if (state.is_current) return add_creation_id(state);
   marker_.clear();
   if (!damage_.empty() && !is_complete && !read_without_log(state))
     state.entries.try_emplace(kDamageKey);
   if (const proto::StoredNode node = parse_stored_node(state);
       marker_.has_later_position(node.disk_id(), node.position())) {
-    if (damage_.empty()) damage_ = "it lacks changes that this machine has saved in it";
+    if (damage_.empty())
+      damage_ = "it is a copy, or lacks changes that this machine has saved in it";
     state.entries.try_emplace(kDamageKey);
   }
   if (!damage_.empty()) {
@@ -191,6 +192,15 @@ void RecordDatabase::open_database(StoredState& state) {
     // first checkpoint keeps the log from growing with each attempt while checkpoints fail.
     database_->exec("PRAGMA wal_checkpoint(TRUNCATE); VACUUM; PRAGMA wal_checkpoint(TRUNCATE)");
   }
+  add_creation_id(state);
+}
+
+// Adding a column would leave a log with an id beside a file without one.
+void RecordDatabase::add_creation_id(const StoredState& state) {
+  if (read_creation_id(*database_) != 0) return;
+  database_->exec("PRAGMA wal_checkpoint(TRUNCATE)");
+  recreate_file(state);
+  if (state.is_current) marker_.write_transaction_id(transaction_id_);
 }
 
 void RecordDatabase::open_file(const std::filesystem::path& path) {

@@ -57,6 +57,8 @@ class RecordDatabase {
   using FileId = std::pair<dev_t, ino_t>;
 
   void open_database(StoredState& state);
+  // Rewrites a database of a release before 0.5.0, so that each later log names its file.
+  void add_creation_id(const StoredState& state);
   void open_file(const std::filesystem::path& path);
   void check_format();
   void read_records(StoredState& state);

@@ -312,8 +312,9 @@ bool Recovery::try_finish_copy(ShardCopy& copy) {
 void Recovery::record_cold_start(Shard& shard) {
   if (!shard.recovering_names.empty()) return;
   uint64_t max_counter = shard.purge_floor;
-  for (const auto& [call_name, entry] : shard.registers)
-    max_counter = std::max(max_counter, entry.accepted.counter);
+  for (const auto& [call_name, entry] : shard.registers) {
+    if (entry.value) max_counter = std::max(max_counter, entry.value->version());
+  }
   add_cold_start(shard.timeline, max_counter);
 }
 

@@ -216,6 +216,13 @@ void RegisterStore::initialize_disk(std::function<void()> handle_durable) {
   });
 }
 
+void RegisterStore::revoke_earlier_tokens() {
+  for (Shard& shard : context_.shards) {
+    shard.min_issue_time_ms = context_.get_wall_time().time_since_epoch() / 1ms + 1;
+    mark_shard_dirty(shard);
+  }
+}
+
 bool RegisterStore::observe_claim(NodeIndex node, const proto::DiskClaim& claim) {
   directory_id_.observe_claim(node, claim);
   return update_directory_id();

@@ -79,6 +79,8 @@ class RegisterStore {
   DiskStatus get_disk_status() const;
   // The disk is blank. Calls `handle_durable` once it has stored its part in the initialization.
   void initialize_disk(std::function<void()> handle_durable);
+  // The disk is blank. Sets each shard's min_issue_time_ms to the present.
+  void revoke_earlier_tokens();
   // Handles the claim of a peer with this placement. Returns whether the disk has got its id.
   bool observe_claim(NodeIndex node, const proto::DiskClaim& claim);
   DurablePositions& get_positions() { return positions_; }

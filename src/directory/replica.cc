@@ -156,8 +156,9 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
                               });
   }
 
-  void initialize_disk(std::function<void(bool)> handle_result) {
+  void initialize_disk(std::function<void(bool)> handle_result, bool revokes_tokens) {
     if (!store_.get_disk_status().is_blank) return handle_result(false);
+    if (revokes_tokens) store_.revoke_earlier_tokens();
     store_.initialize_disk([this, callback = std::move(handle_result)] {
       network_.announce_status();
       callback(true);
@@ -513,8 +514,9 @@ RecoveredShards Replica::list_recovered_shards() const {
   return shards;
 }
 
-void Replica::initialize_disk(TimePoint now, std::function<void(bool)> handle_result) {
-  implementation_->advance_time(now).initialize_disk(std::move(handle_result));
+void Replica::initialize_disk(TimePoint now, std::function<void(bool)> handle_result,
+                              bool revokes_tokens) {
+  implementation_->advance_time(now).initialize_disk(std::move(handle_result), revokes_tokens);
 }
 
 void Replica::read_register(TimePoint now, const std::string& name,

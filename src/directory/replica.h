@@ -314,7 +314,9 @@ class Replica {
   // Makes a blank disk one of a new directory, which starts once every node's disk is. Calls
   // `handle_result(true)` when that is durable, or `handle_result(false)` at once for another disk.
   // Neither this callback nor that of install_shard is called if the disk fails.
-  void initialize_disk(TimePoint now, std::function<void(bool is_accepted)> handle_result);
+  // With `revokes_tokens` the directory refuses the tokens that were issued until now.
+  void initialize_disk(TimePoint now, std::function<void(bool is_accepted)> handle_result,
+                       bool revokes_tokens = false);
   // Returns this disk's copy, which is empty if the node holds none or `index` is no shard's.
   // It has up to `limit` registers, with names above `after_name`.
   ShardSnapshot export_shard(uint32_t index, const std::string& after_name = "",

@@ -69,8 +69,24 @@ RestartMarker::RestartMarker(const std::string& name, const std::filesystem::pat
   io::check_system_call(segment_ == nullptr ? -1 : 0, "cannot attach the restart marker");
   segment_->data_directory.fill(0);
   path.copy(segment_->data_directory.data(), segment_->data_directory.size() - 1);
+  // Only the first segment of an IPC namespace has the id 0. Any other was removed on purpose, or
+  // would have outlasted the process.
+  if (segment_id == 0) file_.emplace(name, path);
+  if (file_ && segment_->magic_number == 0) import_file(*file_);
   segment_->magic_number = kMagicNumber;
   erase_orphaned_segments(kMaxUnusedSegmentCount);
+}
+
+void RestartMarker::import_file(const MarkerFile& file) {
+  const auto [values, is_copy] = file.read_content();
+  segment_->transaction_id = values.transaction_id;
+  segment_->disk_id = values.disk_id;
+  // No file shows how far the original has got since.
+  segment_->position = is_copy ? UINT64_MAX : values.position;
+}
+
+void RestartMarker::update_file() {
+  if (file_) file_->write_values({segment_->transaction_id, segment_->disk_id, segment_->position});
 }
 
 RestartMarker::~RestartMarker() {
@@ -83,7 +99,9 @@ std::optional<uint64_t> RestartMarker::read_transaction_id() const {
 }
 
 void RestartMarker::write_transaction_id(uint64_t id) {
-  if (segment_ != nullptr) segment_->transaction_id = id;
+  if (segment_ == nullptr) return;
+  segment_->transaction_id = id;
+  update_file();
 }
 
 void RestartMarker::write_position(uint64_t disk_id, uint64_t position) {
@@ -92,6 +110,7 @@ void RestartMarker::write_position(uint64_t disk_id, uint64_t position) {
   if (segment_->disk_id != disk_id) segment_->position = 0;
   segment_->disk_id = disk_id;
   segment_->position = position;
+  update_file();
 }
 
 bool RestartMarker::has_later_position(uint64_t disk_id, uint64_t position) const {

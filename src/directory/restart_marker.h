@@ -6,11 +6,14 @@
 #include <optional>
 #include <string>
 
+#include "directory/marker_file.h"
+
 namespace listcast::directory {
 
 // Names the latest durable transaction, in a System V shared memory segment. The kernel keeps it
 // across restarts of the process and not of the machine, and no backup of files contains it, so a
-// disk that matches it is provably current.
+// disk that matches it is provably current. A new container has lost the segment, and takes its
+// values from a MarkerFile.
 class RestartMarker {
  public:
   // Opens or creates this user's marker called `name`. Throws std::runtime_error if a segment has
@@ -41,7 +44,11 @@ class RestartMarker {
  private:
   struct Segment;
 
+  void import_file(const MarkerFile& file);
+  void update_file();
+
   Segment* segment_ = nullptr;
+  std::optional<MarkerFile> file_;
   std::string error_;
 };
 

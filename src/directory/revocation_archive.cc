@@ -90,7 +90,7 @@ void RevocationArchive::update_ledger(Shard& shard) {
 void RevocationArchive::check_token(Shard& shard, const std::string& call_name,
                                     const std::string& identity, const proto::TokenTimes& token,
                                     ResultCallback handle_result) {
-  if (must_await_witnesses(shard, token))
+  if (must_await_witnesses(shard, context_.now))
     return handle_result({Status::kRefused, membership::RefusalReason::kNoMajority});
   const auto report = [=, this, &shard, callback = std::move(handle_result)](
                           OperationResult call, const std::vector<proto::Revocation>& archived) {

@@ -146,6 +146,7 @@ RefusalReason CallRecord::update_call(const Operation& operation) {
 
 void CallRecord::schedule_end(uint32_t timeout_s) {
   value_.set_scheduled_end_ms((clock_.now + 1s * timeout_s).time_since_epoch() / 1ms);
+  value_.set_remaining_timeout_ms(1s * timeout_s / 1ms);
 }
 
 }  // namespace listcast::directory

@@ -130,7 +130,7 @@ struct Shard {
   // Durable: the counter of the latest recovery in which most disks may have been old. A value of
   // this version or below may have had later versions, which are lost.
   uint64_t restore_counter = 0;
-  // Durable: a restore has revoked the tokens that were issued before this Unix time.
+  // Durable: a restore or an initialization has revoked the tokens from before this Unix time.
   int64_t min_issue_time_ms = 0;
   // Ordered, so that a copy can resume after a name.
   std::map<std::string, Register> registers;

@@ -140,6 +140,7 @@ proto::Timeline derive_timeline(const proto::StoredNode& node, const proto::Stor
 bool is_unrelated_record(const proto::StoredNode& earlier, const proto::StoredNode& later) {
   // Each reboot changes the node's own lineage, so only those of its peers link the two.
   return later.position() < earlier.position() ||
+         (earlier.directory_id() != 0 && later.directory_id() != earlier.directory_id()) ||
          (earlier.lineage_id() != 0 && !earlier.peers().empty() &&
           are_timelines_different(list_lineages(earlier).ids(), list_lineages(later).ids()));
 }

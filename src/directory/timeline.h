@@ -6,13 +6,12 @@
 #include <algorithm>
 
 #include "directory/shard.h"
-#include "membership/protocol.h"
 
 namespace listcast::directory {
 
-// After a cold start, a running member presents its receipt within this time: its longest poll
-// interval, a reset and a handshake.
-inline constexpr Duration kWitnessPeriod = membership::kPollInterval * 5 / 4 + 2s;
+// After a cold start, a member presents its receipt within this time if the disks list it, because
+// ChangeNotifier asks it to reconnect, or if the outage has outlasted its backoff.
+inline constexpr Duration kWitnessPeriod = 2s;
 
 // A disk without ids has never held the shard, and differs from none.
 bool are_timelines_different(const auto& left_ids, const auto& right_ids) {

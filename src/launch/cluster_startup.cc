@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "cluster/unused_keys.h"
 #include "io/clock.h"
 
 namespace listcast::launch {
@@ -14,8 +15,11 @@ constexpr Duration kPollInterval = 20ms;
 
 }  // namespace
 
-ClusterStartup::ClusterStartup(std::vector<cluster::NodeSummary> nodes, std::string admin_token)
-    : nodes_(std::move(nodes)), admin_token_(std::move(admin_token)) {}
+ClusterStartup::ClusterStartup(std::vector<cluster::NodeSummary> nodes, std::string admin_token,
+                               std::string unused_key_proof)
+    : nodes_(std::move(nodes)),
+      admin_token_(std::move(admin_token)),
+      unused_key_proof_(std::move(unused_key_proof)) {}
 
 std::optional<std::string> ClusterStartup::find_unready_node() {
   if (!is_directory_initialized_) {
@@ -55,8 +59,10 @@ std::optional<std::string> ClusterStartup::initialize_directory() const {
       if (disk.is_null()) return node->name;
       if (!disk.at("blank")) return std::nullopt;
     }
-    for (node = nodes.begin(); node != nodes.end(); ++node)
-      create_client(*node).request_json(admin::Method::kPost, "/v1/initialize");
+    for (node = nodes.begin(); node != nodes.end(); ++node) {
+      create_client(*node).request_json(admin::Method::kPost, "/v1/initialize",
+                                        {{cluster::kUnusedKeyParameter, unused_key_proof_}});
+    }
   } catch (const admin::HttpError&) {
     return node->name;
   }

@@ -14,8 +14,10 @@ namespace listcast::launch {
 // among them answers, it initializes the directory, unless a disk has data.
 class ClusterStartup {
  public:
-  // `nodes` has all of the cluster's directory nodes, or none.
-  ClusterStartup(std::vector<cluster::NodeSummary> nodes, std::string admin_token);
+  // `nodes` has all of the cluster's directory nodes, or none. For `unused_key_proof`, which may be
+  // empty, see cluster/unused_keys.h.
+  ClusterStartup(std::vector<cluster::NodeSummary> nodes, std::string admin_token,
+                 std::string unused_key_proof);
 
   // Returns the name of a node whose /readyz has not yet succeeded. Call it until there is none.
   std::optional<std::string> find_unready_node();
@@ -29,6 +31,7 @@ class ClusterStartup {
 
   std::vector<cluster::NodeSummary> nodes_;
   std::string admin_token_;
+  std::string unused_key_proof_;
   bool is_directory_initialized_ = false;
   size_t ready_count_ = 0;
 };

@@ -41,7 +41,8 @@ std::string describe_refusal(RefusalReason reason) {
       return "token expired before the request was saved";
     case RefusalReason::kInvalidToken:
       return "token is revoked, because it has no 'iat' claim (or LiveKit's 'nbf') after the kick "
-             "of its identity or after a restore of the directory; or it names another identity, "
+             "of its identity, a restore or the start of a new directory; or it names another "
+             "identity, "
              "or is not signed with a token key of the cluster";
     case RefusalReason::kNotMember:
       return "a later join of the same identity, a leave or a removal came first";

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <nlohmann/json.hpp>
 
+#include "cluster/unused_keys.h"
 #include "directory/backup_file.h"
 #include "io/clock.h"
 
@@ -81,12 +82,17 @@ Result wait_for_result(std::future<Result>& future) {
   }
 }
 
-HttpResponse initialize_disk(const DirectoryAccess& access, const HttpRequest& /*request*/) {
+HttpResponse initialize_disk(const DirectoryAccess& access, const HttpRequest& request) {
+  const auto proof = request.query.find(cluster::kUnusedKeyParameter);
+  const bool has_unused_key =
+      proof != request.query.end() &&
+      cluster::is_unused_key_proof(access.get_credentials().keys, proof->second);
   std::future<bool> future;
   visit_replica(access, [&](directory::Replica& replica) {
-    replica.initialize_disk(io::read_clock(), make_callback(future));
+    replica.initialize_disk(io::read_clock(), make_callback(future), !has_unused_key);
   });
-  return admin::make_json_response({{"accepted", wait_for_result(future)}});
+  return admin::make_json_response(
+      {{"accepted", wait_for_result(future)}, {"revokes_tokens", !has_unused_key}});
 }
 
 HttpResponse list_registers(const DirectoryAccess& access, const HttpRequest& request) {

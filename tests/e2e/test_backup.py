@@ -87,6 +87,23 @@ def test_init_needs_every_node_and_runs_once(make_cluster):
     assert f"{NODES[0]} has data" in cluster.run_command("directory", "init", exit_code=6).stderr
 
 
+@pytest.mark.parametrize("keeps_tokens", [False, True])
+def test_only_the_first_init_admits_earlier_tokens(make_cluster, keeps_tokens):
+    cluster = generate_cluster(make_cluster)
+    token = cluster.create_token("call", "eve")
+    cluster.start_all()
+    with listcast.Context(cluster.cluster_file) as context:
+        with listcast.Client(context, token) as client:
+            client.join().wait()
+            cluster.run_command("call", "kick", "call", "eve")
+        replace_disks(cluster)
+        cluster.run_command("directory", "init", *["--keep-tokens"] * keeps_tokens)
+        listcast.Client(context, cluster.create_token("call", "eve")).join().wait()
+        refusal = pytest.raises(listcast.ListcastError, match="new directory")
+        with contextlib.nullcontext() if keeps_tokens else refusal:
+            listcast.Client(context, token).join().wait()
+
+
 def test_backup_beside_a_dead_node_restores_a_total_loss(directory, context, tmp_path):
     backup = tmp_path / "my backup"
     clients = join_calls(directory, context)

@@ -1,17 +1,26 @@
 #include "directory/record_database.h"
 
 #include <SQLiteCpp/Database.h>
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <linux/magic.h>
+#include <sched.h>
 #include <sqlite3.h>
 #include <sys/resource.h>
 #include <sys/shm.h>
+#include <sys/vfs.h>
+#include <zlib.h>
 
 #include <csignal>
 #include <fstream>
 #include <future>
+#include <thread>
 
+#include "base/time.h"
 #include "directory/disk_storage.h"
 #include "directory/replication.pb.h"
+#include "io/file_descriptor.h"
+#include "tests/support/known_issue.h"
 
 namespace listcast::directory {
 namespace {
@@ -166,6 +175,96 @@ TEST_F(ReplacedDiskTest, OriginalThatReturnsAfterAnotherDiskIsIntact) {
   EXPECT_FALSE(is_damaged_copy(root / "original"));
 }
 
+class ContainerTest : public ReplacedDiskTest {
+ protected:
+  void SetUp() override {
+    if (!start_container()) GTEST_SKIP() << "an IPC namespace needs CAP_SYS_ADMIN";
+    write_node(1, 5);
+  }
+
+  // Only the thread that attaches the marker's segment enters the namespace.
+  bool start_container() {
+    database.reset();
+    return std::async(std::launch::async,
+                      [&] {
+                        if (::unshare(CLONE_NEWIPC) != 0) return false;
+                        reopen();
+                        return true;
+                      })
+        .get();
+  }
+
+  // Longer than the marker file's tolerance for its own writes.
+  static void let_time_pass() { std::this_thread::sleep_for(200ms); }
+};
+
+TEST_F(ContainerTest, NewContainerFindsTheDiskCurrent) {
+  // A stall of the test between its clock and its write is taken for a foreign change.
+  int current_count = 0;
+  for (int position = 6; position < 10; ++position) {
+    let_time_pass();
+    start_container();
+    current_count += state.is_current;
+    EXPECT_FALSE(state.entries.contains(kDamageKey));
+    write_node(1, position);
+  }
+  EXPECT_GE(current_count, 3);
+}
+
+TEST_F(ContainerTest, CopiedDirectoryIsDamaged) {
+  copy_path(data, root / "old");
+  let_time_pass();
+  write_node(1, 6);
+  database.reset();
+  copy_path(root / "old", data);
+  for (int restart = 0; restart < 2; ++restart) {
+    start_container();
+    EXPECT_FALSE(state.is_current);
+    EXPECT_TRUE(state.entries.contains(kDamageKey));
+  }
+}
+
+TEST_F(ContainerTest, CopyOverTheFilesIsDamaged) {
+  database.reset();
+  copy_path(data, root / "old");
+  let_time_pass();
+  start_container();
+  write_node(1, 6);
+  database.reset();
+  filesystem::copy(
+      root / "old", data,
+      filesystem::copy_options::overwrite_existing | filesystem::copy_options::recursive);
+  start_container();
+  EXPECT_TRUE(state.entries.contains(kDamageKey));
+}
+
+TEST_F(ContainerTest, OriginalThatReturnsAfterAnotherDiskIsIntactAndNotCurrent) {
+  database.reset();
+  filesystem::rename(data, root / "original");
+  start_container();
+  write_node(3, 9);
+  let_time_pass();
+  database.reset();
+  filesystem::remove_all(data);
+  filesystem::rename(root / "original", data);
+  start_container();
+  EXPECT_FALSE(state.is_current);
+  EXPECT_FALSE(state.entries.contains(kDamageKey));
+}
+
+TEST_F(ContainerTest, RemountedVolumeIsNotCurrent) {
+  struct statfs file_system {};
+  ASSERT_EQ(::statfs(data.c_str(), &file_system), 0);
+  if (file_system.f_type == TMPFS_MAGIC) GTEST_SKIP() << "tmpfs cannot drop a page";
+  database.reset();
+  const io::FileDescriptor marker_file(::open((data / "restart-marker").c_str(), O_RDONLY));
+  ASSERT_EQ(::fsync(marker_file.get()), 0);
+  ASSERT_EQ(::posix_fadvise(marker_file.get(), 0, 0, POSIX_FADV_DONTNEED), 0);
+  start_container();
+  EXPECT_FALSE(state.is_current);
+  EXPECT_FALSE(state.entries.contains(kDamageKey));
+}
+
 TEST_F(RecordDatabaseTest, FileThatIsRestoredBesideALaterLogKeepsAllItsRecords) {
   // SQLite gives these characters a meaning in a URI.
   const filesystem::path directory = root / "a%41?b#c";
@@ -222,45 +321,66 @@ class EarlierDatabaseTest : public RecordDatabaseTest {
  protected:
   void start_empty() {
     database.reset();
+    earlier_database.reset();
     filesystem::remove(file);
-    {
-      SQLite::Database old(file.string(), SQLite::OPEN_READWRITE | SQLite::OPEN_CREATE);
-      sqlite3_db_config(old.getHandle(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
-      old.exec(
-          "PRAGMA journal_mode = WAL; PRAGMA user_version = 1;"
-          "CREATE TABLE records (id INTEGER PRIMARY KEY, key BLOB, value BLOB, checksum INTEGER);"
-          "CREATE TABLE head (transaction_id INTEGER, previous_id INTEGER, checksum_sum INTEGER);"
-          "INSERT INTO head VALUES (0, 0, 0)");
-    }
-    reopen();
+    open_earlier_database();
+    earlier_database->exec(
+        "PRAGMA user_version = 1;"
+        "CREATE TABLE records (id INTEGER PRIMARY KEY, key BLOB, value BLOB, checksum INTEGER);"
+        "CREATE TABLE head (transaction_id INTEGER, previous_id INTEGER, checksum_sum INTEGER);"
+        "INSERT INTO head VALUES (0, 0, 0)");
   }
 
-  void write_node(uint64_t lineage_id, uint64_t peer_lineage_id, uint64_t position) {
+  void open_earlier_database() {
+    earlier_database.emplace(file.string(), SQLite::OPEN_READWRITE | SQLite::OPEN_CREATE);
+    earlier_database->exec("PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL");
+  }
+
+  // As that release does.
+  void write_record(const std::string& key, const std::string& value) {
+    const std::string bytes = key + value;
+    SQLite::Statement statement(*earlier_database, "REPLACE INTO records VALUES (?, ?, ?, ?)");
+    statement.bind(1, static_cast<int64_t>(key.size()));
+    statement.bind(2, key.data(), key.size());
+    statement.bind(3, value.data(), value.size());
+    statement.bind(4,
+                   static_cast<int64_t>(crc32_z(key.size(), as_bytes(bytes).data(), bytes.size())));
+    statement.exec();
+    earlier_database->exec("UPDATE head SET checksum_sum = (SELECT sum(checksum) FROM records)");
+  }
+
+  void write_node(uint64_t lineage_id, uint64_t peer_lineage_id, uint64_t position,
+                  uint64_t directory_id = 0) {
     proto::StoredNode node;
     node.set_lineage_id(lineage_id);
     node.set_position(position);
+    node.set_directory_id(directory_id);
     node.add_peers()->mutable_seen_position()->set_lineage_id(peer_lineage_id);
-    database->write_transaction({{kNodeKey, node.SerializeAsString()}});
+    write_record(kNodeKey, node.SerializeAsString());
   }
 
   // Leaves the current log beside the file in `backup`.
   void restore_file(const filesystem::path& backup) {
     filesystem::copy(data / "directory.sqlite-wal", backup);
     database.reset();
+    earlier_database.reset();
     copy_path(backup, data);
   }
+
+  std::optional<SQLite::Database> earlier_database;
 };
 
 TEST_F(EarlierDatabaseTest, LogOfAnotherDatabaseIsRefusedAndChangesNothing) {
-  // All nodes have started empty, or only this one.
-  for (const auto& [peer_lineage_id, position] : {std::pair(4, 200), std::pair(2, 50)}) {
+  // All nodes have started empty, or only this one, or the log is of another directory.
+  for (const auto& [peer_lineage_id, position, directory_id] :
+       {std::tuple(4, 200, 7), std::tuple(2, 50, 7), std::tuple(2, 200, 8)}) {
     start_empty();
-    write_node(1, 2, 100);
-    database->write_transaction({{"a", "1"}});
-    database.reset();
+    write_node(1, 2, 100, 7);
+    write_record("a", "1");
+    earlier_database.reset();
     copy_path(data, root / "backup");
     start_empty();
-    write_node(3, peer_lineage_id, position);
+    write_node(3, peer_lineage_id, position, directory_id);
     restore_file(root / "backup");
     EXPECT_THAT([&] { reopen(); }, ::testing::ThrowsMessage<UnusableDatabaseError>(
                                        ::testing::HasSubstr("directory.sqlite-wal")));
@@ -273,14 +393,57 @@ TEST_F(EarlierDatabaseTest, LogOfAnotherDatabaseIsRefusedAndChangesNothing) {
 TEST_F(EarlierDatabaseTest, OwnLogFromAfterARebootIsApplied) {
   start_empty();
   write_node(1, 2, 100);
+  earlier_database.reset();
+  copy_path(data, root / "backup");
+  open_earlier_database();
+  write_node(3, 2, 100);
+  write_record("a", "1");
+  restore_file(root / "backup");
+  for (int restart = 0; restart < 2; ++restart) {
+    reopen();
+    EXPECT_EQ(state.entries["a"], "1");
+  }
+}
+
+TEST_F(EarlierDatabaseTest, UpgradeKeepsTheDiskCurrent) {
+  start_empty();
+  write_record("a", "1");
+  earlier_database->exec("UPDATE head SET transaction_id = 5");
+  earlier_database.reset();
+  RestartMarker(marker, data).write_transaction_id(5);
+  for (int restart = 0; restart < 2; ++restart) {
+    reopen();
+    EXPECT_EQ(state.entries, (Entries{{"a", "1"}}));
+    EXPECT_TRUE(state.is_current);
+  }
+}
+
+TEST_F(EarlierDatabaseTest, LogOfAnotherUpgradedDatabaseIsDiscarded) {
+  const auto write_upgraded = [&](const std::string& key) {
+    start_empty();
+    earlier_database.reset();
+    reopen();
+    database->write_transaction({{key, "1"}});
+  };
+  write_upgraded("a");
   database.reset();
   copy_path(data, root / "backup");
-  reopen();
-  write_node(3, 2, 100);
-  database->write_transaction({{"a", "1"}});
+  write_upgraded("b");
   restore_file(root / "backup");
   reopen();
-  EXPECT_EQ(state.entries["a"], "1");
+  EXPECT_EQ(state.entries, (Entries{{"a", "1"}}));
+}
+
+// Neither file names its database, and the node's peers have kept their disks.
+TEST_F(EarlierDatabaseTest, KnownIssueLogOfRelease040WithAHigherPositionIsApplied) {
+  start_empty();
+  write_node(1, 2, 100);
+  earlier_database.reset();
+  copy_path(data, root / "backup");
+  start_empty();
+  write_node(3, 2, 200);
+  restore_file(root / "backup");
+  testing::expect_known_issue([&] { EXPECT_THROW(reopen(), UnusableDatabaseError); });
 }
 
 TEST_F(RecordDatabaseTest, OwnLogIsAppliedBeforeAndAfterTheFirstCheckpoint) {

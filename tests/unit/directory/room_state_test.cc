@@ -129,6 +129,26 @@ TEST_F(RoomStateTest, CreatedCallKeepsItsSettingsWhileEmptyUntilItsTimeouts) {
   EXPECT_EQ(join("bob").core->get_roster().settings, membership::CallSettings{});
 }
 
+TEST_F(RoomStateTest, ClockStepDoesNotShortenTheTimeoutsOfACreatedCall) {
+  start_cluster();
+  const auto step_clocks = [&](Duration offset) {
+    for (TestNode& node : nodes) node.replica->set_wall_time(network.now, get_wall_time() + offset);
+  };
+  for (const bool had_member : {false, true}) {
+    update_call(Action::kCreate, {"agenda", 1, 200, 200});
+    if (had_member) leave(join("alice"));
+    step_clocks(1h);
+    run_for(100s);
+    EXPECT_EQ(update_call(Action::kUpdateCall, {"minutes"}).status, Status::kSaved);
+    run_for(95s);
+    EXPECT_EQ(show_call().roster.settings.metadata, "minutes");
+    run_for(10s);
+    EXPECT_THAT(nodes[1].replica->list_live_calls("", 10), IsEmpty());
+    step_clocks(0s);
+    run_for(5s);
+  }
+}
+
 TEST_F(RoomStateTest, EndRemovesACreatedCallWithOrWithoutMembers) {
   start_cluster();
   for (const bool has_member : {false, true}) {

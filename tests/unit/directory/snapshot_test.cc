@@ -134,44 +134,50 @@ TEST_F(SnapshotTest, GatewayMemberStopsTheShardAlthoughItsCallHasChangedSince) {
   check_replicas_have_stopped();
 }
 
-TEST_F(SnapshotTest, KickedTokenIsNotAdmittedBeforeTheWitnessPolls) {
-  start_cluster(3, 3, 1);
-  join("alice");
-  run_for(1s);
-  const std::vector<StoredState> copies = copy_disks();
-  const std::string token = kick_identity("mallory");
-  for (size_t node = 0; node < nodes.size(); ++node) kill_node(node);
-  run_for(1min);
-  restore_disks(copies);
-  EXPECT_EQ(run_admin_request(0, {AdminRequest::Action::kCheckToken, "call", "mallory"}).status,
-            AdminResult::Status::kUnavailable);
-  TestClient& mallory = start_join(token);
-  EXPECT_EQ(wait_for_result(mallory, mallory.join_id, true).outcome, Outcome::kRefused);
+class WitnessPeriodTest : public SnapshotTest {
+ protected:
+  // Returns the outcome of a join just after a rollback that has lost the kick of its identity.
+  Outcome join_after_rollback(bool is_witness_in_copies, Duration outage, bool has_new_token) {
+    start_cluster(3, 3, 1);
+    if (is_witness_in_copies) join("alice");
+    run_for(1s);
+    const std::vector<StoredState> copies = copy_disks();
+    if (!is_witness_in_copies) join("alice");
+    const std::string token = kick_identity("mallory");
+    for (size_t node = 0; node < nodes.size(); ++node) kill_node(node);
+    run_for(outage);
+    restore_disks(copies);
+    EXPECT_EQ(run_admin_request(0, {AdminRequest::Action::kCheckToken, "call", "mallory"}).status,
+              AdminResult::Status::kUnavailable);
+    TestClient& mallory = start_join(has_new_token ? make_token("mallory") : token);
+    return wait_for_result(mallory, mallory.join_id, true).outcome;
+  }
+};
+
+TEST_F(WitnessPeriodTest, ListedMemberStopsTheShardBeforeItAdmitsAKickedToken) {
+  EXPECT_EQ(join_after_rollback(true, 1min, false), Outcome::kRefused);
   check_replicas_have_stopped();
 }
 
-// No lost kick can have revoked it, and a wait would prolong every power loss.
-TEST_F(SnapshotTest, KnownIssueNewTokenJoinsBeforeTheWitnessPolls) {
-  start_cluster(3, 3, 1);
-  join("alice");
-  const std::vector<StoredState> copies = copy_disks();
-  kick_identity("mallory");
-  for (size_t node = 0; node < nodes.size(); ++node) kill_node(node);
-  run_for(1min);
-  restore_disks(copies);
-  TestClient& bob = start_join(make_token("bob"));
-  const Outcome outcome = wait_for_result(bob, bob.join_id, true).outcome;
+TEST_F(WitnessPeriodTest, LaterMemberStopsTheShardBeforeItAdmitsAnybody) {
+  EXPECT_EQ(join_after_rollback(false, 4min, true), Outcome::kRefused);
+  check_replicas_have_stopped();
+}
+
+// The replicas cannot ask it to reconnect, and it polls only every 15 s.
+TEST_F(WitnessPeriodTest, KnownIssueLaterMemberIsLateAfterAShortOutage) {
+  const Outcome outcome = join_after_rollback(false, 1min, false);
   testing::expect_known_issue([&] { EXPECT_EQ(outcome, Outcome::kRefused); });
 }
 
-TEST_F(SnapshotTest, EarlierTokenJoinsAfterTheWitnessPeriodOfAPowerLoss) {
+TEST_F(SnapshotTest, TokenJoinsAfterTheWitnessPeriodOfAPowerLoss) {
   start_cluster(3, 3, 1);
   join("alice");
   const std::string token = make_token("bob");
   run_for(1s);
   reboot_replicas();
   TestClient& bob = start_join(token);
-  run_for(kWitnessPeriod + 3s);
+  run_for(kWitnessPeriod + 1s);
   EXPECT_THAT(bob.list_identities(), ElementsAre("alice", "bob"));
 }
 
