@@ -19,7 +19,7 @@ Anyone with a token can still take over the membership by a rebuild, as with Liv
 
 **Test.** `BrowsersTokenAndTheGatewayKeyDoNotOpenItsTransport`. `NativeTokenAndTheGatewayKeyDoNotOpenItsTransport` is expected to fail.
 
-**Cost.** A browser that moves to a gateway of release 0.6.0 rebuilds its connection.
+**Cost.** A browser that has joined at a newer gateway and moves to one of release 0.6.0 rebuilds its connection: its video stopped for 4.2 s, against 0.4 s for a move from that release (one run each, on a busy machine).
 
 ## Shared nonces (J2): open
 
