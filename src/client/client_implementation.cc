@@ -477,7 +477,7 @@ void ClientCore::Implementation::handle_result(TimePoint now, Membership& member
   if (is_final) membership.open_requests.erase(request);
   if (is_final && report.kind == RequestKind::kLeave && &membership == lingering_)
     lingering_ = nullptr;
-  if (is_saved && report.kind == RequestKind::kLeave && !membership.is_joined) {
+  if (is_final && report.kind == RequestKind::kLeave && !membership.is_joined) {
     // The cancelled join may not have replaced the previous member, whose leave must be saved too.
     if (Membership* previous = find_leaving_predecessor(membership)) {
       return transfer_leave(now, *previous, report.request_id, version);
