@@ -265,6 +265,8 @@ class ClientCore {
 // `state` is a result of export_state. Both throw std::invalid_argument.
 std::string read_resumption_token(const std::string& state);
 std::uint64_t read_resumption_call_id(const std::string& state);
+// A resumption from `state` has this epoch plus its attempt.
+std::uint64_t read_resumption_epoch(const std::string& state);
 
 // Passes all waiting events of `core` to `listener`.
 void dispatch_events(ClientCore& core, Listener& listener);

@@ -103,6 +103,10 @@ membership::Predecessor read_predecessor(const std::string& bytes) {
   return {state.secret_id(), member->profile};
 }
 
+uint64_t read_resumption_epoch(const std::string& state) {
+  return parse_state(state).epoch();
+}
+
 uint64_t read_resumption_call_id(const std::string& state) {
   return to_integer(read_roster(parse_state(state)).call_id);
 }

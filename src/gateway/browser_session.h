@@ -98,7 +98,7 @@ class BrowserSession final : MediaConnection::Handler,
   ResumptionRecord read_record(const std::string& text, WallTime min_expiry) const;
   // Checks the load for a new connection of `request_class`, which is absent for a leave.
   ResumptionRecord admit_record(const std::string& text, bool is_standby,
-                                std::optional<RequestClass> request_class);
+                                std::optional<RequestClass> request_class, uint16_t attempt = 0);
   std::optional<Admission::Refusal> check_load(const ConnectionTable::Key& key,
                                                RequestClass request_class) const;
 

@@ -285,9 +285,9 @@ void BrowserSession::handle_request(const ResumeRequest& request) {
 void BrowserSession::resume_membership(const ResumeRequest& request, bool is_leave) {
   require_state({State::kNew, State::kStandby});
   try {
-    const auto [expiry, incarnation, state] =
-        admit_record(request.record, /*is_standby=*/false,
-                     is_leave ? std::nullopt : std::optional(RequestClass::kResumption));
+    const auto [expiry, incarnation, state] = admit_record(
+        request.record, /*is_standby=*/false,
+        is_leave ? std::nullopt : std::optional(RequestClass::kResumption), request.attempt);
     record_expiry_ = expiry;
     create_client(client::read_resumption_token(state));
     client_->core.resume(now_, state, request.attempt, request.is_handover);
@@ -375,12 +375,15 @@ ResumptionRecord BrowserSession::read_record(const std::string& text, WallTime m
 }
 
 ResumptionRecord BrowserSession::admit_record(const std::string& text, bool is_standby,
-                                              std::optional<RequestClass> request_class) {
+                                              std::optional<RequestClass> request_class,
+                                              uint16_t attempt) {
   const bool is_leave = !request_class;
   // A record of any age can end its membership.
   ResumptionRecord record =
       read_record(text, is_leave ? WallTime::min() : resources_.host.get_wall_time());
   record.incarnation.call_id = client::read_resumption_call_id(record.state);
+  if (!is_leave && !is_standby)
+    record.incarnation.epoch = client::read_resumption_epoch(record.state) + attempt;
   const ConnectionTable::Key key =
       read_connection_key(client::read_resumption_token(record.state), is_standby);
   call_name_ = key.call;

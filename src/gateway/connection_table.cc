@@ -47,10 +47,12 @@ bool ConnectionTable::try_reserve_entry(const Connection& connection, const Key&
 }
 
 void ConnectionTable::admit_connection(TimePoint now, Connection& connection, const Key& key,
-                                       const Incarnation& incarnation, bool is_leave) {
+                                       Incarnation incarnation, bool is_leave) {
   const bool is_reserved = reservations_.contains(&connection);
   const auto own_entry = find_entry(connection);
   const bool had_entry = own_entry != entries_.end() && own_entry->second.is_leave == is_leave;
+  if (had_entry)
+    incarnation.epoch = std::max(incarnation.epoch, own_entry->second.incarnation.epoch);
   remove_connection(connection);
   if (!is_reserved && !had_entry) check_capacity(key, is_leave);
   Entry& entry = entries_[key];
@@ -59,6 +61,9 @@ void ConnectionTable::admit_connection(TimePoint now, Connection& connection, co
   if (!is_same_incarnation && entry.incarnation.roster_version > incarnation.roster_version) {
     throw SignalingError("replaced", "the same identity has joined again since this record");
   }
+  // TCP also delivers the request of an attempt that the page has given up.
+  if (is_same_incarnation && incarnation.epoch != 0 && incarnation.epoch < entry.incarnation.epoch)
+    throw SignalingError("superseded", "a later attempt has resumed this membership");
   const Entry previous = std::exchange(entry, {&connection, incarnation, is_leave});
   ++counts_->entry_counts[is_leave];
   if (previous.connection == nullptr) return;

@@ -55,10 +55,10 @@ class ConnectionTable {
     counts_->reservation_count -= reservations_.erase(&connection);
   }
   // Gives `connection` the entry of `key` instead of its previous one. Throws SignalingError if the
-  // table is full, or the entry belongs to a later incarnation. The reservations of others, who
-  // have proved nothing yet, do not count. A standby always has room to become active.
+  // table is full, or the entry belongs to a later incarnation or resumption. The reservations of
+  // others, who have proved nothing yet, do not count. A standby always has room to become active.
   void admit_connection(TimePoint now, Connection& connection, const Key& key,
-                        const Incarnation& incarnation, bool is_leave = false);
+                        Incarnation incarnation, bool is_leave = false);
   // Counts the entry of `connection` as a leave, if those have room.
   void mark_leaving(const Connection& connection);
   void remove_connection(const Connection& connection);

@@ -22,6 +22,8 @@ struct Incarnation {
   uint64_t roster_version = 0;
   // Member ids restart with each instance of a call. A record has it only in its state.
   uint64_t call_id = 0;
+  // Of the resumption that a connection makes. 0 for any other connection.
+  uint64_t epoch = 0;
 };
 
 struct ResumptionRecord {

@@ -4,6 +4,7 @@
 
 #include "base/random.h"
 #include "rtp/rtcp.h"
+#include "tests/support/known_issue.h"
 
 namespace listcast::record {
 namespace {
@@ -198,6 +199,16 @@ TEST_F(MemberRecordingTest, ReportsAlignAStreamThatIsSecondsLate) {
     audio_times_.clear();
     video_times_.clear();
   }
+}
+
+TEST_F(MemberRecordingTest, KnownIssueAudioThatStallsForSecondsKeepsItsTime) {
+  join_call(0, 1000h);
+  run_for(3s);
+  for (audio_delay_ = 4s; audio_delay_ > 0s; audio_delay_ -= 20ms) run_for(20ms);
+  run_for(10s);
+  expect_complete_audio();
+  testing::expect_known_issue(
+      [&] { EXPECT_LT(audio_times_.rbegin()->second - 20ms * std::ssize(audio_times_), 100ms); });
 }
 
 class DelayedAudioTest : public MemberRecordingTest, public ::testing::WithParamInterface<bool> {};

@@ -1,0 +1,81 @@
+// Messages between a page and its gateway that TCP delivers late.
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "tests/support/known_issue.h"
+#include "tests/support/webrtc_offer.h"
+#include "tests/unit/gateway/gateway_fixture.h"
+
+namespace listcast::gateway {
+namespace {
+
+using nlohmann::json;
+using WebSocket = std::shared_ptr<testing::MemoryWebSocket>;
+
+class StalledWebSocketTest : public GatewayFixture {
+ protected:
+  StalledWebSocketTest() {
+    send_message(websocket_, {{"type", "join"}, {"token", create_token("ann")}});
+  }
+
+  void send_message(const WebSocket& websocket, const json& message) {
+    websocket->to_gateway.push_back(message.dump());
+    run_for(1s);
+  }
+
+  // Returns null if there is none.
+  static json find_last_message(const WebSocket& websocket, const std::string& type) {
+    json result;
+    for (const std::string& text : websocket->to_browser) {
+      if (json message = json::parse(text); message["type"] == type) result = std::move(message);
+    }
+    return result;
+  }
+
+  const WebSocket websocket_ = gateways_[0].open_websocket();
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, StalledWebSocketTest, ::testing::Values(1));
+
+TEST_P(StalledWebSocketTest, AbandonedResumptionDoesNotSupersedeALaterOne) {
+  const json record = find_last_message(websocket_, "resumption").at("record");
+  const WebSocket abandoned = gateways_[1].open_websocket();
+  const WebSocket current = gateways_[1].open_websocket();
+  send_message(current, {{"type", "resume"}, {"record", record}, {"attempt", 2}});
+  ASSERT_FALSE(find_last_message(current, "joined").is_null());
+  send_message(abandoned, {{"type", "resume"}, {"record", record}, {"attempt", 1}});
+  EXPECT_FALSE(current->is_closed);
+  EXPECT_EQ(find_last_message(abandoned, "error")["code"], "superseded");
+}
+
+TEST_P(StalledWebSocketTest, KnownIssueLiftedMuteThatThePageHasNotSeenLeavesItsCameraOff) {
+  client::Participant& receiver = add_participant(0);
+  receiver.core.join(now());
+  send_message(websocket_, {{"type", "state"}, {"version", 1}});
+  send_message(websocket_, {{"type", "offer"},
+                            {"sdp", testing::kWebRtcOffer},
+                            {"subscriptions", json::array()},
+                            {"publications", {{{"mid", "0"}, {"label", "camera"}}}}});
+  ASSERT_EQ(find_last_message(websocket_, "error"), nullptr);
+  const auto is_muted_after = [&](const directory::MemberUpdate& update) {
+    replica_->submit_admin_request(now(),
+                                   {directory::AdminRequest::Action::kUpdateMember,
+                                    receiver.core.get_call_name(),
+                                    "ann",
+                                    {update}},
+                                   [](const directory::AdminResult& result) {
+                                     EXPECT_EQ(result.status,
+                                               directory::AdminResult::Status::kSaved);
+                                   });
+    run_for(1s);
+    return receiver.track_events.at(receiver.track_events.size() - 1).second.is_muted;
+  };
+  ASSERT_TRUE(is_muted_after({.muted_sources = to_mask(TrackSource::kCamera)}));
+  const bool is_muted = is_muted_after({.unmuted_sources = kAllSources});
+  ASSERT_FALSE(websocket_->is_closed);
+  testing::expect_known_issue([&] { EXPECT_TRUE(is_muted); });
+}
+
+}  // namespace
+}  // namespace listcast::gateway
