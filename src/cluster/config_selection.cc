@@ -33,15 +33,30 @@ bool lacks_nodes(const ClusterConfig& config, const ClusterConfig& other) {
          other.relays.size() + other.gateways.size();
 }
 
-// Whether the directory has merged `installed`, and not `merge_base` since.
-bool is_merged(const VersionedConfig& installed, const VersionedConfig* merge_base,
-               const VersionedConfig& followed) {
+bool is_merged(const VersionedConfig& file, const VersionedConfig& followed) {
+  return std::ranges::count(followed.merged_files, compute_version(file.config)) > 0;
+}
+
+// Whether `installed` precedes `merge_base`, which is then an earlier copy with the same base.
+bool is_older(const VersionedConfig& installed, const VersionedConfig& merge_base,
+              const VersionedConfig& followed) {
+  if (!merge_base.is_edited()) return false;
+  if (installed.config.revision != merge_base.config.revision)
+    return installed.config.revision < merge_base.config.revision;
+  // An edit by hand need not raise the revision.
   const std::vector<ConfigVersion>& versions = followed.merged_files;
-  const auto entry = std::ranges::find(versions, compute_version(installed.config));
+  const auto entry = std::ranges::find(versions, compute_version(merge_base.config));
   return entry != versions.end() &&
-         (merge_base == nullptr ||
-          std::find(entry + 1, versions.end(), compute_version(merge_base->config)) ==
-              versions.end());
+         (!installed.is_edited() ||
+          std::find(versions.begin(), entry, compute_version(installed.config)) != entry);
+}
+
+// Whether `installed` is a stored file of a later revision, but lacks the latest operator's file of
+// `followed`. A restore has then lost that revision.
+bool has_diverged(const VersionedConfig& installed, const VersionedConfig& followed) {
+  return installed.base.revision > followed.config.revision && !installed.merged_files.empty() &&
+         !followed.merged_files.empty() &&
+         std::ranges::count(installed.merged_files, followed.merged_files.back()) == 0;
 }
 
 // Whether `installed` was made from `followed`, or from a later revision.
@@ -62,7 +77,20 @@ std::vector<NodeAddress> list_addresses(const ClusterConfig& config, std::string
   return addresses;
 }
 
-Selection merge_files(const NodeFiles& files, const ClusterConfig& base) {
+// Selects the stored file, unless the node cannot run that.
+Selection refuse_edits(const NodeFiles& files, std::string_view node_name,
+                       const std::string& refusal) {
+  const ClusterConfig& installed = files.installed->config;
+  const ClusterConfig& stored = files.followed->config;
+  // The node may have been added or moved while the directory could not store that.
+  if (list_addresses(installed, node_name) != list_addresses(stored, node_name) ||
+      get_placement_number(installed) > get_placement_number(stored))
+    return {installed, Selection::Source::kUnmergedFile, files.merge_base, refusal};
+  return {stored, Selection::Source::kSingleFile, files.merge_base, refusal};
+}
+
+Selection merge_files(const NodeFiles& files, const ClusterConfig& base,
+                      std::string_view node_name) {
   const ClusterConfig& edited = files.installed->config;
   const ClusterConfig& stored = files.followed->config;
   Selection selection{stored, Selection::Source::kMerge,
@@ -82,8 +110,35 @@ Selection merge_files(const NodeFiles& files, const ClusterConfig& base) {
     selection.refusal =
         fmt::format("its edits do not fit revision {}: {}", stored.revision, error.what());
   }
-  if (selection.config != stored) return selection;
-  return {stored, Selection::Source::kSingleFile, files.installed, selection.refusal};
+  if (selection.config == stored)
+    return {stored, Selection::Source::kSingleFile, files.installed, selection.refusal};
+  // That file may have undone these edits, and the node may have missed it as a copy.
+  for (const ConfigVersion& version : files.followed->merged_files) {
+    if (version.revision <= edited.revision) continue;
+    return refuse_edits(
+        {files.installed, selection.merge_base, files.followed}, node_name,
+        fmt::format("it has revision {}, and the directory has stored a later file, of revision "
+                    "{}; {}",
+                    edited.revision, version.revision, kRemedy));
+  }
+  return selection;
+}
+
+// Returns the base of the installed file, if the stored one has only gained nodes since.
+std::optional<ClusterConfig> reconstruct_base(const NodeFiles& files) {
+  const ClusterConfig& installed = files.installed->config;
+  const ClusterConfig& known = files.merge_base->config;
+  ClusterConfig base = files.followed->config;
+  const auto remove_new_nodes = [&](auto list) {
+    std::erase_if(base.*list, [&](const auto& node) {
+      return !find_node(installed.*list, node.name) && !find_node(known.*list, node.name);
+    });
+  };
+  remove_new_nodes(&ClusterConfig::relays);
+  remove_new_nodes(&ClusterConfig::gateways);
+  base.revision = files.installed->base.revision;
+  if (compute_version(base) != files.installed->base) return std::nullopt;
+  return base;
 }
 
 // The node has no copy of the revision that the installed file was made from.
@@ -100,12 +155,11 @@ Selection select_without_base(const NodeFiles& files, std::string_view node_name
         keep_common_nodes(installed.config, stored) == keep_common_nodes(stored, installed.config);
     return {stored, Selection::Source::kSingleFile, files.installed, is_superseded ? "" : refusal};
   }
-  // The node may have been added or moved while the directory could not store that.
-  if (list_addresses(installed.config, node_name) != list_addresses(stored, node_name) ||
-      get_placement_number(installed.config) > get_placement_number(stored))
-    return {installed.config, Selection::Source::kUnmergedFile, files.merge_base, refusal};
-  return {stored, Selection::Source::kSingleFile,
-          files.merge_base ? files.merge_base : files.installed, refusal};
+  Selection selection = refuse_edits(files, node_name, refusal);
+  // A new node may start with any earlier file.
+  if (!selection.merge_base && selection.source == Selection::Source::kSingleFile)
+    selection.merge_base = files.installed;
+  return selection;
 }
 
 }  // namespace
@@ -124,16 +178,31 @@ Selection select_config(const NodeFiles& files, std::string_view node_name) {
   const VersionedConfig* base = files.merge_base && files.merge_base->base == installed.base
                                     ? files.merge_base.get()
                                     : nullptr;
-  if ((base != nullptr && base->config == installed.config) ||
-      installed.config == followed.config || is_merged(installed, base, followed))
+  if ((base != nullptr && base->config == installed.config) || installed.config == followed.config)
     return {followed.config, Selection::Source::kSingleFile, files.installed};
-  if (base != nullptr && base->config.revision >= installed.base.revision)
-    return merge_files(files, base->config);
-  if (is_derived(installed, followed)) return merge_files(files, followed.config);
-  // The node was behind the file's base when it got the file, and has skipped that revision.
+  const bool has_base = base != nullptr && base->config.revision >= installed.base.revision;
+  if (has_base && is_older(installed, *base, followed)) {
+    return {followed.config, Selection::Source::kSingleFile, files.merge_base,
+            fmt::format("it is older than the node's previous file; to return to its content, set "
+                        "`revision = {}` in it",
+                        std::max(base->config.revision, followed.config.revision) + 1)};
+  }
+  if (is_merged(installed, followed))
+    return {followed.config, Selection::Source::kSingleFile, files.installed};
+  if (has_base) return merge_files(files, base->config, node_name);
+  if (has_diverged(installed, followed)) {
+    return {followed.config, Selection::Source::kSingleFile, files.merge_base,
+            fmt::format("it lacks changes that revision {} has had since a restore; run `listcast "
+                        "cluster fetch`, repeat the lost edits, set `revision = {}`, and apply",
+                        followed.config.revision, installed.config.revision + 1)};
+  }
+  if (is_derived(installed, followed)) return merge_files(files, followed.config, node_name);
   if (base == nullptr) return select_without_base(files, node_name);
-  if (installed.is_edited()) return merge_files(files, base->config);
-  return {followed.config, Selection::Source::kSingleFile, files.installed};
+  // The node was behind the file's base when it got the file, and has skipped that revision.
+  if (!installed.is_edited())
+    return {followed.config, Selection::Source::kSingleFile, files.installed};
+  if (const auto config = reconstruct_base(files)) return merge_files(files, *config, node_name);
+  return select_without_base(files, node_name);
 }
 
 }  // namespace listcast::cluster

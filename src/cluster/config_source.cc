@@ -32,10 +32,10 @@ bool is_same_file(const FilePointer& left, const FilePointer& right) {
 void migrate_files(NodeFiles& files) {
   files.followed = std::make_shared<VersionedConfig>(make_base_config(files.followed->config));
   if (!files.installed || !files.installed->base.digest.empty()) return;
-  files.merge_base =
-      files.installed->config.revision < files.followed->config.revision
-          ? files.installed
-          : std::make_shared<VersionedConfig>(files.followed->config, files.installed->base);
+  // The operator's file may lack others' changes of its own revision, so it gets no base here.
+  files.merge_base = files.installed->config.revision < files.followed->config.revision
+                         ? files.installed
+                         : files.followed;
 }
 
 }  // namespace

@@ -60,6 +60,35 @@ class Fleet {
     }
   }
 
+  // The node gets `file` while it is down, and asks the directory at its start.
+  void start_node(size_t index, const VersionedConfig& file) {
+    cluster::save_versioned_config(get_file(index), file);
+    restart_node(index);
+    sources_[index]->adopt_config(std::make_shared<VersionedConfig>(state_.file));
+  }
+
+  // Release 0.6.0 writes no base.
+  void write_unversioned_followed_file(size_t index) {
+    const std::filesystem::path path =
+        directory_.get_path() / generated_.config.directories[index].name / "followed-cluster.toml";
+    cluster::save_versioned_config(path, {state_.file.config});
+  }
+
+  void restore_file(const VersionedConfig& backup) { state_.file = backup; }
+
+  // The node has to run the stored file, report its own, and store nothing, also after a restart.
+  void expect_refusal(size_t index, const std::string& cause) {
+    const VersionedConfig stored = state_.file;
+    for (int count = 0; count < 2; ++count) {
+      EXPECT_TRUE(sources_[index]->load_config() == stored.config);
+      EXPECT_THAT([&] { sources_[index]->run_reload([] {}); },
+                  testing::ThrowsMessage<cluster::ConfigError>(testing::HasSubstr(cause)));
+      submit_edits(index);
+      EXPECT_TRUE(state_.file == stored);
+      restart_node(index);
+    }
+  }
+
   void follow_directory(size_t index) {
     sources_[index]->offer_config(std::make_shared<VersionedConfig>(state_.file));
     sources_[index]->run_reload([] {});
@@ -75,7 +104,8 @@ class Fleet {
   }
 
   void store_file(const ClusterConfig& config) {
-    store_change(WholeFileChange{{config}, state_.file.base});
+    store_change(
+        WholeFileChange{{config, {}, {cluster::compute_version(config)}}, state_.file.base});
   }
 
  private:
@@ -110,6 +140,10 @@ TEST(CopiedFileTest, AcceptedEditsAndRegistrationsAreAllStored) {
     const size_t relay_count = file.config.relays.size();
     size_t edit_count = 0;
     size_t accepted_edit_count = 0;
+    // Of the last copy that a node took with its base.
+    size_t required_edit_count = 0;
+    // The node that took the last copy.
+    size_t last_index = 0;
     const auto has_accepted_edits = [&](const ClusterConfig& config) {
       return std::all_of(config.relays.begin(), config.relays.begin() + accepted_edit_count,
                          [](const cluster::RelayNode& relay) { return relay.weight == 2; });
@@ -140,12 +174,24 @@ TEST(CopiedFileTest, AcceptedEditsAndRegistrationsAreAllStored) {
           if (!fleet.copy_file(index, file)) break;
           ++accepted_count;
           accepted_edit_count = edit_count;
+          last_index = index;
+          if (const FilePointer followed = fleet.get_source(index).get_state().files.followed;
+              (followed ? followed->config.revision : 0) >= file.base.revision)
+            required_edit_count = edit_count;
           ASSERT_TRUE(has_accepted_edits(fleet.get_source(index).load_config()));
       }
     }
     for (size_t index = 0; index < Fleet::kNodeCount; ++index) fleet.submit_edits(index);
     const ClusterConfig& stored = fleet.get_stored_file().config;
-    ASSERT_TRUE(has_accepted_edits(stored));
+    if (!has_accepted_edits(stored)) {
+      // A node that skips the base of its copy cannot tell the edits from others' changes.
+      ASSERT_LT(required_edit_count, accepted_edit_count);
+      const auto followed = std::make_shared<VersionedConfig>(fleet.get_stored_file());
+      ASSERT_THAT(fleet.get_source(last_index).preview_config(followed).refusal,
+                  testing::HasSubstr("may lack changes"));
+      accepted_edit_count = required_edit_count;
+      ASSERT_TRUE(has_accepted_edits(stored));
+    }
     ASSERT_EQ(stored.relays.size(), relay_count + fleet.get_registration_count());
     for (size_t index = 0; index < Fleet::kNodeCount; ++index) {
       fleet.follow_directory(index);
@@ -168,6 +214,103 @@ TEST(CopiedFileTest, NodeThatWasDownDoesNotRepeatAnEditThatHasBeenUndone) {
   fleet.restart_node(1);
   fleet.submit_edits(1);
   EXPECT_EQ(fleet.get_stored_file().config.relays[0].weight, 1);
+}
+
+// Returns an operator's edit of `file`.
+VersionedConfig edit_weight(VersionedConfig file, size_t relay_index, uint32_t weight,
+                            uint32_t revision_step = 1) {
+  file.config.relays[relay_index].weight = weight;
+  file.config.revision += revision_step;
+  file.merged_files.clear();
+  return file;
+}
+
+TEST(CopiedFileTest, RestartOnAnEarlierFileUndoesNothing) {
+  // An edit by hand need not raise the revision.
+  for (const uint32_t revision_step : {1, 0}) {
+    for (const size_t earlier_index : {0, 1}) {
+      Fleet fleet;
+      fleet.follow_directory(0);
+      std::vector files{edit_weight(fleet.get_stored_file(), 0, 1, 0)};
+      for (size_t index = 0; index < 2; ++index) {
+        files.push_back(edit_weight(files.back(), index, 2, revision_step));
+        ASSERT_TRUE(fleet.copy_file(0, files.back()));
+        fleet.submit_edits(0);
+        fleet.follow_directory(0);
+      }
+      fleet.start_node(0, files[earlier_index]);
+      fleet.expect_refusal(0, "is older than");
+      ASSERT_TRUE(fleet.copy_file(0, edit_weight(files.back(), 1, 1)));
+      fleet.submit_edits(0);
+      EXPECT_EQ(fleet.get_stored_file().config.relays[1].weight, 1);
+    }
+  }
+}
+
+TEST(CopiedFileTest, UpgradeStoresNoFileThatLacksRegisteredNodes) {
+  for (const uint32_t revision_step : {0, 1}) {
+    Fleet fleet;
+    fleet.follow_directory(0);
+    fleet.write_unversioned_followed_file(0);
+    VersionedConfig file{fleet.get_stored_file().config};
+    file.config.relays.pop_back();
+    file.config.revision += revision_step;
+    fleet.start_node(0, file);
+    fleet.expect_refusal(0, "may lack changes");
+  }
+}
+
+TEST(CopiedFileTest, ReturningNodeDoesNotStoreACopyThatALaterOneHasReplaced) {
+  Fleet fleet;
+  for (const size_t index : {0, 1}) fleet.follow_directory(index);
+  const VersionedConfig file = edit_weight(fleet.get_stored_file(), 0, 2);
+  ASSERT_TRUE(fleet.copy_file(0, file));
+  ASSERT_TRUE(fleet.copy_file(1, edit_weight(file, 0, 1)));
+  fleet.submit_edits(1);
+  fleet.start_node(0, file);
+  fleet.expect_refusal(0, "has stored a later file");
+}
+
+TEST(CopiedFileTest, NodeThatSkippedTheBaseDoesNotMergeWithAnotherRevision) {
+  for (const bool has_followed : {true, false}) {
+    Fleet fleet;
+    if (has_followed) fleet.follow_directory(0);
+    fleet.store_file(edit_weight(fleet.get_stored_file(), 0, 2).config);
+    const VersionedConfig file = edit_weight(fleet.get_stored_file(), 1, 2);
+    fleet.store_file(edit_weight(fleet.get_stored_file(), 0, 1).config);
+    fleet.start_node(0, file);
+    fleet.expect_refusal(0, "may lack changes");
+  }
+}
+
+TEST(CopiedFileTest, NodeThatSkippedTheBaseMergesWithLaterRegistrations) {
+  Fleet fleet;
+  const VersionedConfig file = edit_weight(fleet.get_stored_file(), 0, 2);
+  fleet.register_relay();
+  fleet.start_node(0, file);
+  fleet.submit_edits(0);
+  EXPECT_EQ(fleet.get_stored_file().config.relays[0].weight, 2);
+  EXPECT_EQ(fleet.get_stored_file().config.relays.size(), file.config.relays.size() + 1);
+}
+
+TEST(CopiedFileTest, FileOfLostRevisionsErasesNothingThatWasAppliedSinceTheRestore) {
+  for (const bool has_applied : {true, false}) {
+    Fleet fleet;
+    fleet.store_file(edit_weight(fleet.get_stored_file(), 1, 2).config);
+    const VersionedConfig backup = fleet.get_stored_file();
+    for (int count = 0; count < 3; ++count) fleet.register_relay();
+    const VersionedConfig lost_file = fleet.get_stored_file();
+    fleet.restore_file(backup);
+    if (has_applied) fleet.store_file(edit_weight(backup, 0, 2).config);
+    fleet.follow_directory(0);
+    fleet.start_node(0, lost_file);
+    if (has_applied) {
+      fleet.expect_refusal(0, "since a restore");
+    } else {
+      fleet.submit_edits(0);
+      EXPECT_TRUE(fleet.get_stored_file().config == lost_file.config);
+    }
+  }
 }
 
 TEST(CopiedFileTest, FileWithoutABaseHasToListTheRegisteredNodes) {
