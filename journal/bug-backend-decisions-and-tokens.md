@@ -25,3 +25,9 @@ Keeping decisions after every call would mute somebody in the next meeting of th
 **Tests.** `ModerationTest` of the directory: seven of its eight failed before the fix, and the eighth guards the call's end. `TrackRestrictionsTest`, and `test_kick_admits_a_backdated_token_that_is_minted_at_once`.
 
 **Cost.** A muted member's shared screen has no sound. A call takes no new mute or grant beyond 80 to 195 identities. A kick with Ruby's tokens takes up to 6 s.
+
+## Profile fields were ordered together
+
+An independent tester found two twins. One time served all of an identity's fields, so a later update of its metadata made an old name override a newer token (0.6.0 was right). And a join with a later token erased the entry,
+after which the first token restored its `role`. Each field now has its own time, and the entry stays. `EachProfileFieldIsOrderedAgainstTokensByItself` fails without that.
+The times made the largest value 30 bytes too large for its test's bound, so an entry now tells 11 attributes apart instead of 15, and treats all others as one.

@@ -1,6 +1,7 @@
 #include "directory/profile_decisions.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "directory/moderation.h"
 #include "directory/revocation.h"
@@ -10,8 +11,8 @@
 namespace listcast::directory {
 namespace {
 
-// Bounds a member's entry. With this many, it covers every attribute.
-constexpr int kMaxAttributeHashCount = 16;
+// Bounds a member's entry. The last of this many stands for every other attribute too.
+constexpr int kMaxAttributeHashCount = 12;
 
 // Returns end() if `decisions` has no entry of `identity`.
 template <typename Decisions>
@@ -21,18 +22,24 @@ auto find_decision(Decisions& decisions, const std::string& identity) {
                            &proto::ProfileDecision::identity_hash);
 }
 
-bool covers_attribute(const proto::ProfileDecision& decision, const std::string& key) {
-  return decision.attribute_hashes_size() == kMaxAttributeHashCount ||
-         std::ranges::count(decision.attribute_hashes(),
-                            static_cast<uint32_t>(hash_identity(key))) > 0;
+// Returns attribute_hashes_size() if `decision` does not cover `key`.
+int find_attribute(const proto::ProfileDecision& decision, const std::string& key) {
+  const auto& hashes = decision.attribute_hashes();
+  const auto entry = std::ranges::find(hashes, static_cast<uint32_t>(hash_identity(key)));
+  return std::min<int>(entry - hashes.begin(), kMaxAttributeHashCount - 1);
+}
+
+int64_t get_attribute_time(const proto::ProfileDecision& decision, const std::string& key) {
+  const int index = find_attribute(decision, key);
+  return index < decision.attribute_times_ms_size() ? decision.attribute_times_ms(index) : 0;
 }
 
 ProfileUpdate select_fields(const proto::ProfileDecision& decision, const Profile& profile) {
   ProfileUpdate fields;
-  if (decision.covers_name()) fields.name = profile.name;
-  if (decision.covers_metadata()) fields.metadata = profile.metadata;
+  if (decision.name_time_ms() != 0) fields.name = profile.name;
+  if (decision.metadata_time_ms() != 0) fields.metadata = profile.metadata;
   for (const auto& attribute : profile.attributes) {
-    if (covers_attribute(decision, attribute.first)) fields.attributes.insert(attribute);
+    if (get_attribute_time(decision, attribute.first) != 0) fields.attributes.insert(attribute);
   }
   return fields;
 }
@@ -52,13 +59,18 @@ void record_profile_update(proto::CallValue& value, const std::string& identity,
   const auto entry = find_decision(decisions, identity);
   proto::ProfileDecision& decision = entry != decisions.end() ? *entry : *decisions.Add();
   decision.set_identity_hash(hash_identity(identity));
-  decision.set_time_ms(std::max(decision.time_ms(), decision_ms));
   decision.clear_departed_fields();
-  if (update.name) decision.set_covers_name(true);
-  if (update.metadata) decision.set_covers_metadata(true);
+  if (update.name) decision.set_name_time_ms(std::max(decision.name_time_ms(), decision_ms));
+  if (update.metadata)
+    decision.set_metadata_time_ms(std::max(decision.metadata_time_ms(), decision_ms));
   for (const auto& [key, text] : update.attributes) {
-    if (!covers_attribute(decision, key))
+    const int index = find_attribute(decision, key);
+    if (index == decision.attribute_hashes_size()) {
       decision.add_attribute_hashes(static_cast<uint32_t>(hash_identity(key)));
+      decision.add_attribute_times_ms(0);
+    }
+    decision.set_attribute_times_ms(index,
+                                    std::max(decision.attribute_times_ms(index), decision_ms));
   }
 }
 
@@ -80,17 +92,22 @@ Profile select_join_profile(const proto::CallValue& value, const membership::Ros
     auth::apply_update(join.update->member.profile, profile);
   }
   const auto entry = find_decision(value.profile_decisions(), join.member.identity);
-  if (entry == value.profile_decisions().end() ||
-      compare_token(join, entry->time_ms()) == TokenOrder::kLater) {
-    return profile;
-  }
+  if (entry == value.profile_decisions().end()) return profile;
   const membership::Member* predecessor = roster.find_identity(join.member.identity);
-  const std::optional<ProfileUpdate> fields = predecessor != nullptr
-                                                  ? select_fields(*entry, predecessor->profile)
-                                                  : decode_departed_fields(*entry);
+  std::optional<ProfileUpdate> fields = predecessor != nullptr
+                                            ? select_fields(*entry, predecessor->profile)
+                                            : decode_departed_fields(*entry);
   if (!fields) return profile;
-  std::erase_if(profile.attributes,
-                [&](const auto& attribute) { return covers_attribute(*entry, attribute.first); });
+  const auto overrides_token = [&](int64_t decision_ms) {
+    return decision_ms != 0 && compare_token(join, decision_ms) != TokenOrder::kLater;
+  };
+  const auto is_overridden = [&](const auto& attribute) {
+    return overrides_token(get_attribute_time(*entry, attribute.first));
+  };
+  if (!overrides_token(entry->name_time_ms())) fields->name.reset();
+  if (!overrides_token(entry->metadata_time_ms())) fields->metadata.reset();
+  std::erase_if(fields->attributes, std::not_fn(is_overridden));
+  std::erase_if(profile.attributes, is_overridden);
   auth::apply_update(*fields, profile);
   return profile;
 }
@@ -98,12 +115,8 @@ Profile select_join_profile(const proto::CallValue& value, const membership::Ros
 void record_join_profile(proto::CallValue& value, const Operation& join) {
   auto& decisions = *value.mutable_profile_decisions();
   const auto entry = find_decision(decisions, join.member.identity);
-  if (entry == decisions.end()) return;
-  if (entry->has_departed_fields() && compare_token(join, entry->time_ms()) != TokenOrder::kLater) {
-    entry->clear_departed_fields();
-  } else {
-    decisions.erase(entry);
-  }
+  // After a later token, the entry still keeps earlier ones from restoring their fields.
+  if (entry != decisions.end()) entry->clear_departed_fields();
 }
 
 void erase_excess_profiles(proto::CallValue& value, const membership::Roster& roster) {

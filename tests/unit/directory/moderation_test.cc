@@ -189,6 +189,18 @@ TEST_F(ModerationTest, RejoinWithAnEarlierTokenKeepsTheProfileFieldsThatTheBacke
   EXPECT_EQ(rejoin_member(make_profile_token("ann", {}, {"Anne"})).profile, Profile{"Anne"});
 }
 
+TEST_F(ModerationTest, EachProfileFieldIsOrderedAgainstTokensByItself) {
+  const std::string first_token = make_profile_token("ann", {}, {"Ann", "", {{"role", "host"}}});
+  rejoin_member(first_token);
+  update_member("ann", {.profile = {"Guest", {}, {{"role", "viewer"}}}});
+  const Profile second_profile{"Anne", "token", {{"role", "guest"}}};
+  const std::string second_token = make_profile_token("ann", {}, second_profile);
+  update_member("ann", {.profile = {.metadata = "backend"}});
+  EXPECT_EQ(rejoin_member(second_token).profile, (Profile{"Anne", "backend", {{"role", "guest"}}}));
+  rejoin_member(make_profile_token("ann", {}, second_profile));
+  EXPECT_EQ(rejoin_member(first_token).profile, second_profile);
+}
+
 TEST_F(ModerationTest, ProfilesOfAbsentIdentitiesBlockNoUpdate) {
   join("host");
   const Profile profile{.metadata = std::string(4000, 'm')};
