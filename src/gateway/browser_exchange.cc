@@ -104,12 +104,19 @@ void BrowserExchange::forward_messages(uint32_t member_id, Peer& peer,
   }
 }
 
+// A restored grant has a higher roster version, which follows the null receipt on the WebSocket. A
+// client that states no version cannot prove that it has read either.
+bool BrowserExchange::has_unread_drop(const Peer& peer) const {
+  return browser_roster_version_ != 0 && browser_roster_version_ <= peer.drop_roster_version;
+}
+
 std::string BrowserExchange::encode_data(const Peer& peer) const {
   proto::BrowserData data;
   data.set_metadata(metadata_);
   data.set_details(details_);
   data.set_is_disconnected(is_disconnected_);
   data.set_received_sequence(peer.received_sequence);
+  if (has_unread_drop(peer)) return data.SerializeAsString();
   size_t size = metadata_.size() + kMaxFieldOverhead;
   for (const proto::ChatMessage& message : peer.pending_messages) {
     size += message.text().size() + kMaxFieldOverhead;
@@ -136,7 +143,10 @@ std::vector<Receipt> BrowserExchange::take_receipts() {
   std::vector<Receipt> receipts;
   for (auto& [member_id, peer] : peers_) {
     if (ignores_messages(member_id, peer)) {
-      is_outdated_ |= !std::exchange(peer.pending_messages, {}).empty();
+      if (!std::exchange(peer.pending_messages, {}).empty()) {
+        is_outdated_ = true;
+        if (!peer.is_sdk_member) peer.drop_roster_version = core_.get_roster().version;
+      }
       receipts.push_back({member_id, std::nullopt});
     } else if (peer.data) {
       receipts.push_back({member_id, peer.data->received_sequence()});

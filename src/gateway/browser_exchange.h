@@ -23,6 +23,8 @@ class BrowserExchange {
     std::optional<proto::BrowserData> data;
     bool is_sdk_member = false;
     std::deque<proto::ChatMessage> pending_messages;
+    // Of the last roster whose grants have made take_receipts drop some of them.
+    uint64_t drop_roster_version = 0;
     // Of the member's messages: the newest that was passed to the browser, and that it confirmed.
     uint32_t forwarded_sequence = 0;
     uint32_t received_sequence = 0;
@@ -48,12 +50,13 @@ class BrowserExchange {
   const proto::BrowserData* find_data(uint32_t member_id) const;
   // See ParticipantDescription::details.
   std::optional<std::string> find_details(uint32_t member_id) const;
-  // Also drops the messages that the receipts report as undeliverable.
-  // One that was dropped unreported would be confirmed with its successor.
+  // Also drops the messages that the receipts report as undeliverable. Their successors wait until
+  // the browser has read that, because a later gateway's receipt would confirm them all.
   std::vector<Receipt> take_receipts();
 
  private:
   bool ignores_messages(uint32_t member_id, const Peer& peer) const;
+  bool has_unread_drop(const Peer& peer) const;
   void forward_messages(uint32_t member_id, Peer& peer, std::vector<Delivery>& deliveries) const;
   std::string encode_data(const Peer& peer) const;
 

@@ -418,6 +418,37 @@ def test_each_token_refresh_has_a_result_and_texts_end_with_the_grant(cluster: C
     wait_until(lambda: ann.read_message("receipts")["receipts"] == expected_receipts)
 
 
+@pytest.mark.parametrize(("identity", "grant"), [("ann", "publish"), ("bob", "subscribe")])
+def test_no_text_follows_a_dropped_one_until_its_sender_has_read_the_receipt(
+    cluster: Cluster, identity: str, grant: str
+) -> None:
+    bob = join_call(cluster, "bob", SECOND)
+    bob_id = bob.read_message("joined")["member_id"]
+    ann = join_call(cluster, "ann")
+    ann_id = ann.read_message("joined")["member_id"]
+    first_version = ann.read_message("participants")["roster_version"]
+
+    def set_grant(is_granted: bool) -> None:
+        cluster.run_command("call", "update-member", "demo", identity, f"--{grant}={is_granted}")
+        receipt = {"member_id": bob_id, "sequence": 0 if is_granted else None}
+        wait_until(lambda: receipt in ann.read_message("receipts")["receipts"])
+
+    # Bob has sent no state, so his gateway passes on no text yet.
+    ann.send_state(bob_id, "dropped", roster_version=first_version)
+    set_grant(False)
+    bob.send_state(ann_id)
+    set_grant(True)
+    state = {"version": 2, "members": [{"member_id": bob_id}], "metadata": "after the text"}
+    messages = [{"sequence": 2, "text": "next", "recipients": [bob_id]}]
+    ann.send_message("state", **state, messages=messages, roster_version=first_version)
+    # The metadata is in the same peer data as the texts, and its event follows theirs.
+    while "after the text" not in (text := bob.socket.recv()):
+        assert json.loads(text)["type"] != "messages"
+    last_version = json.loads(text)["roster_version"]
+    ann.send_message("state", **state, roster_version=last_version)
+    assert bob.read_texts() == ["next"]
+
+
 def test_texts_for_a_member_that_was_hidden_do_not_count(cluster: Cluster) -> None:
     bob_id = join_call(cluster, "bob", SECOND).read_message("joined")["member_id"]
     ann = join_call(cluster, "ann")
