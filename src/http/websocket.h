@@ -24,6 +24,9 @@ class WebSocket {
   // Queues a text message, which must be valid UTF-8.
   virtual void send_text(std::string message) = 0;
   virtual void send_binary(std::string message) = 0;
+  // Queues a ping. Its pong shows that the peer has read all earlier messages, and arrives as an
+  // empty message. Returns false if this WebSocket has no pings.
+  virtual bool request_receipt() { return false; }
   // The bytes that the kernel has not accepted yet.
   virtual size_t get_queued_size() const = 0;
   // The shortest of the TCP connection until the peer's first message. 0 if it is unknown.

@@ -15,9 +15,13 @@ namespace websocket = beast::websocket;
 // Of a buffer between two messages. An offer or an answer would otherwise keep its memory.
 constexpr size_t kMaxRetainedBytes = 2048;
 
+// Distinguishes the pong for request_receipt from one for Beast's own ping, which is empty.
+constexpr const char* kReceiptPayload = "receipt";
+
 struct Message {
   std::string data;
   bool is_binary = false;
+  bool is_ping = false;
 };
 
 // The messages from the application's threads to the event loop.
@@ -31,6 +35,11 @@ class SendQueue final : public WebSocket {
 
   void send_text(std::string message) override { push_message({std::move(message), false}); }
   void send_binary(std::string message) override { push_message({std::move(message), true}); }
+
+  bool request_receipt() override {
+    push_message({.is_ping = true});
+    return true;
+  }
 
   void push_message(Message message) {
     const std::lock_guard lock(mutex_);
@@ -185,7 +194,15 @@ class Session : public std::enable_shared_from_this<Session> {
         },
         is_authorized_);
     call_application([&] { callbacks_ = handler(request, queue_); });
+    websocket_.control_callback(std::bind_front(&Session::handle_control_frame, this));
     read_next_message();
+  }
+
+  void handle_control_frame(websocket::frame_type type, beast::string_view payload) {
+    if (type == websocket::frame_type::pong && payload == kReceiptPayload &&
+        queue_->get_state() == SendQueue::State::kOpen && callbacks_.handle_message) {
+      call_application([&] { callbacks_.handle_message(""); });
+    }
   }
 
   void call_application(const auto& callback) {
@@ -240,9 +257,12 @@ class Session : public std::enable_shared_from_this<Session> {
     if (queue_->pop_message(output_)) {
       // The messages of one round share a system call, a TLS record and a segment.
       stream_->set_corked(queue_->get_queued_size() > 0);
+      auto handler = std::bind_front(&Session::handle_write, shared_from_this());
+      if (output_.is_ping)
+        return websocket_.async_ping(kReceiptPayload,
+                                     [handler](ErrorCode error) { handler(error, 0); });
       websocket_.binary(output_.is_binary);
-      websocket_.async_write(asio::buffer(output_.data),
-                             std::bind_front(&Session::handle_write, shared_from_this()));
+      websocket_.async_write(asio::buffer(output_.data), std::move(handler));
     } else if (state != SendQueue::State::kOpen && !queue_->has_close_frame()) {
       stream_->set_timeout(kMaxWebSocketHandshakeTimeout);
       stream_->end_output();

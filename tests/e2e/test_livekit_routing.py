@@ -120,7 +120,8 @@ def test_androids_sdk_rejoins_with_a_stale_token_and_learns_of_a_refusal(site):
             pass
         token = "eyJ" + message.partition(b"eyJ")[2].decode()
         first.send_binary(LEAVE_REQUEST)
-        assert {opcode for opcode, _ in read_until_end(first)} <= {websocket.ABNF.OPCODE_BINARY}
+        opcodes = {opcode for opcode, _ in read_until_end(first)}
+        assert opcodes <= {websocket.ABNF.OPCODE_BINARY, websocket.ABNF.OPCODE_PING}
         join_call(site, gateway, token, "android")
         with pytest.raises(websocket.WebSocketBadStatusException) as refusal:
             join_call(site, gateway, site.create_livekit_token("bob"), "android")

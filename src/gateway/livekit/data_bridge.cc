@@ -320,9 +320,9 @@ void LiveKitDataBridge::deliver_message(TimePoint now, const client::ReceivedDat
     delivery.confirm = [this, sender_id, id = message.message_id] {
       core_.confirm_data(sender_id, id);
     };
-    waiting_deliveries_.push_back(std::move(delivery));
+    unannounced_deliveries_[sender_id].push_back(std::move(delivery));
     write_packets(now);
-  } else if (waiting_deliveries_.empty()) {
+  } else if (waiting_deliveries_.empty() && !options_.awaits_announcement(sender_id)) {
     transports_.front().channels.send_message(now, {kLossyLabel, std::move(delivery.packet)},
                                               /*is_reliable=*/false);
   }
@@ -335,11 +335,11 @@ void LiveKitDataBridge::deliver_text(TimePoint now, WallTime wall_time,
                                  {"message", message.text}};
   lk::DataPacket packet = make_user_packet(kChatTopic, http::serialize_json(fields));
   name_user(packet, message.member_id, message.identity);
-  waiting_deliveries_.push_back(
+  Delivery delivery =
       make_delivery(std::move(packet), fmt::format("{}{}", kTextSidPrefix, message.member_id),
-                    message.sequence, message.identity));
-  waiting_deliveries_.back().confirm =
-      std::bind_front(options_.confirm_text, message.member_id, message.sequence);
+                    message.sequence, message.identity);
+  delivery.confirm = std::bind_front(options_.confirm_text, message.member_id, message.sequence);
+  unannounced_deliveries_[message.member_id].push_back(std::move(delivery));
   write_packets(now);
 }
 
@@ -369,7 +369,19 @@ void LiveKitDataBridge::report_failure(const nlohmann::json& fields) {
   ++pending_report_count_;
 }
 
+void LiveKitDataBridge::release_announced_deliveries() {
+  for (auto entry = unannounced_deliveries_.begin(); entry != unannounced_deliveries_.end();) {
+    if (options_.awaits_announcement(entry->first)) {
+      ++entry;
+      continue;
+    }
+    std::ranges::move(entry->second, std::back_inserter(waiting_deliveries_));
+    entry = unannounced_deliveries_.erase(entry);
+  }
+}
+
 void LiveKitDataBridge::write_packets(TimePoint now) {
+  release_announced_deliveries();
   sctp::DataChannels& channels = transports_.front().channels;
   const sctp::Association& association = channels.get_association();
   if (association.is_established() && !channels.has_channel(kReliableLabel)) {

@@ -30,6 +30,9 @@ class LiveKitDataBridge {
     std::function<void()> save_state;
     // The client has that member's texts up to `sequence`.
     std::function<void(uint32_t member_id, uint32_t sequence)> confirm_text;
+    // While it holds, that member's reliable messages and texts wait, and its lossy ones are
+    // dropped. Call handle_timeout when it has ended.
+    std::function<bool(uint32_t member_id)> awaits_announcement = [](uint32_t) { return false; };
   };
 
   // `core` outlives the bridge's last call.
@@ -90,6 +93,7 @@ class LiveKitDataBridge {
   bool prepare_release();
   void confirm_deliveries();
   void report_failure(const nlohmann::json& fields);
+  void release_announced_deliveries();
   void write_packets(TimePoint now);
   void update_state(TimePoint now);
   void update_progress(TimePoint now);
@@ -103,6 +107,8 @@ class LiveKitDataBridge {
   // By ConnectionRole. The first sends to the client, and the last receives from it.
   std::deque<Transport> transports_;
   LiveKitDataInput input_;
+  // Reliable ones that wait for Options::awaits_announcement, by the sender's member id.
+  std::map<uint32_t, std::vector<Delivery>> unannounced_deliveries_;
   // Reliable ones that wait for the association. Their senders limit the number of unconfirmed
   // ones.
   std::deque<Delivery> waiting_deliveries_;

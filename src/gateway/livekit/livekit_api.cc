@@ -23,6 +23,8 @@ constexpr Duration kClockTolerance = 2min;
 constexpr int kMinProtocolVersion = 8;
 // A request with it is served where it arrives.
 constexpr const char* kForwardedParameter = "listcast_forwarded";
+// A request with it comes from a gateway that supports PendingWebSocket::delegate_receipts.
+constexpr const char* kReceiptsParameter = "listcast_receipts";
 // An SDK validates its request right after a refusal.
 constexpr Duration kRefusalLifetime = 5s;
 constexpr size_t kMaxRefusalCount = 256;
@@ -105,6 +107,7 @@ std::string format_forwarded_target(const http::HttpRequest& request) {
   if (const std::string_view token = admin::get_bearer_token(request); !token.empty())
     forwarded.query["access_token"] = token;
   forwarded.query[kForwardedParameter] = "1";
+  forwarded.query[kReceiptsParameter] = "1";
   return forwarded.format_target();
 }
 
@@ -138,6 +141,7 @@ void LiveKitApi::handle_upgrade(const http::HttpRequest& request,
       LiveKitSignaling::kMaxMessageBytes);
   // It would notice a close frame only at its ping timeout.
   if (client.sdk() == lk::ClientInfo::ANDROID && !is_forwarded) websocket->omit_close_frame();
+  if (request.query.contains(kReceiptsParameter)) websocket->delegate_receipts();
   const auto create_signaling = [connect, websocket, is_forwarded] {
     return std::make_unique<LiveKitSignaling>(
         websocket, std::move(connect->token), std::move(connect->join),

@@ -184,7 +184,8 @@ void LiveKitSignaling::handle_content(const JoinedEvent& event) {
           .session_id = static_cast<uint64_t>(get_owner().get_wall_time().time_since_epoch() / 1us),
           .send_packet = send_packet,
           .save_state = [this] { refresh_token(); },
-          .confirm_text = std::bind_front(&LiveKitSignaling::confirm_text, this)});
+          .confirm_text = std::bind_front(&LiveKitSignaling::confirm_text, this),
+          .awaits_announcement = std::bind_front(&LiveKitSignaling::awaits_announcement, this)});
   if (!join_request_.reconnect()) {
     // Only this SDK puts its token in a URL, and always sends its SyncState before it negotiates.
     if (join_request_.client_info().sdk() == lk::ClientInfo::JS)

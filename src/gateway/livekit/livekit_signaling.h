@@ -1,5 +1,6 @@
 #pragma once
 
+#include "gateway/livekit/announcement_tracker.h"
 #include "gateway/livekit/call_view.h"
 #include "gateway/livekit/data_bridge.h"
 #include "gateway/signaling_session.h"
@@ -55,6 +56,7 @@ class LiveKitSignaling final : public SignalingSession {
   void handle_metadata(const lk::UpdateParticipantMetadata& request);
   void handle_permission(const lk::SubscriptionPermission& request);
   void handle_leave();
+  void handle_receipt();
   ResumeRequest create_resume_request() const;
   void resume_membership();
 
@@ -93,6 +95,8 @@ class LiveKitSignaling final : public SignalingSession {
   void report_changes();
   void enforce_moderation(const membership::Member& member);
   void submit_state();
+  // Whether the member is visible, and the client may not have read its announcement.
+  bool awaits_announcement(uint32_t member_id) const;
   void confirm_text(uint32_t member_id, uint32_t sequence);
   lk::ParticipantInfo describe_own_tracks() const;
   void send_layer_demand(const std::string& label, const std::vector<bool>& needed_layers);
@@ -172,6 +176,7 @@ class LiveKitSignaling final : public SignalingSession {
   // Of each member's chat.
   std::map<uint32_t, uint32_t> received_sequences_;
   LiveKitCallView view_;
+  LiveKitAnnouncementTracker announcements_{get_websocket()};
   LiveKitPublications publications_;
   LiveKitSubscriptions subscriptions_;
   // Present from the JoinedEvent on.

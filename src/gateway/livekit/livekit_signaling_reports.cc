@@ -47,6 +47,7 @@ void LiveKitSignaling::report_changes() {
   if (view_.take_knowledge_change()) get_owner().update_record();
   if (!update.participants().empty())
     send_response(&lk::SignalResponse::mutable_update, std::move(update));
+  announcements_.set_participants(view_.list_participants());
   lk::RoomUpdate room_update;
   *room_update.mutable_room() = livekit::describe_room(*roster);
   if (is_current &&
@@ -56,6 +57,17 @@ void LiveKitSignaling::report_changes() {
           pending_offer_ || awaits_sync_state_ ? std::nullopt : subscriptions_.take_requirement())
     request_sections(std::move(*requirement));
   submit_state();
+}
+
+void LiveKitSignaling::handle_receipt() {
+  announcements_.handle_receipt();
+  if (state_ == State::kJoined && find_roster() != nullptr) data_->handle_timeout(now_);
+}
+
+bool LiveKitSignaling::awaits_announcement(uint32_t member_id) const {
+  return member_id != member_id_ && !announcements_.has_read_announcement(member_id) &&
+         std::ranges::count(get_owner().find_core()->get_roster().members, member_id,
+                            &MemberInfo::member_id) > 0;
 }
 
 // The gateway and the receivers enforce these anyway. The client only learns of them here.

@@ -14,6 +14,7 @@ void LiveKitSignaling::handle_message(TimePoint now, std::string_view message,
                                       bool /*is_authorized*/, std::string& /*type*/) {
   now_ = now;
   if (state_ == State::kClosing) return;
+  if (message.empty()) return handle_receipt();
   lk::SignalRequest request;
   if (!livekit::parse_bounded_message(message, request))
     throw SignalingError("invalid_message", "a message is not a SignalRequest in binary protobuf");

@@ -43,6 +43,7 @@ http::WebSocketCallbacks PendingWebSocket::handle_upgrade(
   if (is_authorized_) websocket->mark_authorized();
   for (std::string& message : std::exchange(early_messages_, {}))
     websocket->send_binary(std::move(message));
+  if (has_early_receipt_request_) websocket->request_receipt();
   websocket->set_close_reason(close_reason_);
   if (!has_close_frame_) websocket->omit_close_frame();
   if (is_closed_) websocket->close();
@@ -61,6 +62,23 @@ void PendingWebSocket::send_binary(std::string message) {
     if (!is_closed_) early_messages_.push_back(std::move(message));
   }
   request_upgrade();
+}
+
+void PendingWebSocket::delegate_receipts() {
+  const std::lock_guard lock(mutex_);
+  delegates_receipts_ = true;
+}
+
+bool PendingWebSocket::request_receipt() {
+  std::unique_lock lock(mutex_);
+  if (delegates_receipts_) {
+    lock.unlock();
+    send_binary("");
+    return true;
+  }
+  if (websocket_) return websocket_->request_receipt();
+  has_early_receipt_request_ = true;
+  return true;
 }
 
 size_t PendingWebSocket::get_queued_size() const {

@@ -25,10 +25,14 @@ class PendingWebSocket final : public http::WebSocket,
   void set_receiver(const std::function<http::WebSocketCallbacks()>& open_receiver);
   // Upgrades the connection without a message.
   void request_upgrade();
+  // The peer is a SignalingForwarder, whose own pong would say nothing about its client. It takes
+  // an empty message for request_receipt, and passes the receipt on.
+  void delegate_receipts();
 
   // It sends only binary messages.
   void send_text(std::string message) override { send_binary(std::move(message)); }
   void send_binary(std::string message) override;
+  bool request_receipt() override;
   size_t get_queued_size() const override;
   void close() override;
   void omit_close_frame() override;
@@ -48,6 +52,8 @@ class PendingWebSocket final : public http::WebSocket,
   std::string close_reason_;
   bool is_authorized_ = false;
   bool has_close_frame_ = true;
+  bool delegates_receipts_ = false;
+  bool has_early_receipt_request_ = false;
   bool is_closed_ = false;
   const RefusalMapper map_refusal_;
   const size_t max_message_size_;

@@ -69,6 +69,10 @@ http::WebSocketCallbacks SignalingForwarder::handle_open(
     sessions_.insert(state->client);
   }
   const auto handle_message = [state](std::string_view message) {
+    if (message.empty()) {
+      state->client->request_receipt();
+      return;
+    }
     state->request.reset();
     // Only a member, or the holder of a record, gets more than a refusal.
     if (++state->message_count == 2) state->client->mark_authorized();
