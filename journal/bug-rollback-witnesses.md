@@ -27,7 +27,7 @@ and all others probe every 1.2 s once an outage has taken 140 s.
 
 **Tests.** `SnapshotTest` and `ColdStartsSnapshotTest`: 12 new cases failed on release 0.6.0. `PowerLossesDuringChangesStopNoShard` and 1,076 simulator seeds with directory faults stopped no shard needlessly.
 
-**Cost.** After a power loss on a majority, joins resume 2 s later. A receipt has 11 to 14 more bytes, and a challenge up to 200. Replicas of 0.6.0 cannot verify the new receipts.
+**Cost.** After a power loss on a majority, joins resume 2 s later. A receipt has 11 to 14 more bytes, and a challenge up to 200. Replicas of 0.6.0 could not verify the new receipts [at first](bug-rollback-witnesses-in-upgrade.md).
 If the right disks return to a shard that had not changed since the copy, and the old ones have saved a change meanwhile, its witness stops the shard, because that change is lost.
 
 **Open.** After an outage of under 140 s, a member that joined after the copies is up to 20 s late, and kicked tokens are admitted until then (`KnownIssueLaterMemberIsLateAfterAShortOutage`). A node is no witness if the replicas rebooted both between the copy and the

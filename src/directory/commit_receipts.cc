@@ -10,20 +10,23 @@ namespace {
 
 using membership::proto::CommitReceipt;
 
-uint64_t compute_tag(const cluster::SecretKey& key, const std::string& call_name,
-                     const CommitReceipt& receipt) {
-  const bool has_origin = receipt.has_inherited_counter();
-  Bytes fields((has_origin ? 4 : 2) * sizeof(uint64_t) + call_name.size());
+uint64_t compute_tag(const cluster::SecretKey& key, const char* label,
+                     std::initializer_list<uint64_t> numbers, const std::string& call_name) {
+  Bytes fields(numbers.size() * sizeof(uint64_t) + call_name.size());
   ByteWriter writer(fields);
-  writer.write<uint64_t>(receipt.timeline_id());
-  writer.write<uint64_t>(receipt.version());
-  if (has_origin) {
-    writer.write<uint64_t>(receipt.origin_id());
-    writer.write<uint64_t>(receipt.inherited_counter());
-  }
+  for (const uint64_t number : numbers) writer.write<uint64_t>(number);
   writer.write_bytes(as_bytes(call_name));
-  const char* label = has_origin ? "listcast commit receipt 2" : "listcast commit receipt 1";
   return ByteReader(crypto::derive_key(key.secret, label, fields)).read<uint64_t>();
+}
+
+void set_tags(const cluster::SecretKey& key, const std::string& call_name, CommitReceipt& receipt) {
+  const uint64_t id = receipt.timeline_id();
+  receipt.set_tag(
+      compute_tag(key, "listcast commit receipt 1", {id, receipt.version()}, call_name));
+  if (receipt.origin_id() == 0) return;
+  receipt.set_origin_tag(compute_tag(
+      key, "listcast commit receipt 2",
+      {id, receipt.version(), receipt.origin_id(), receipt.inherited_counter()}, call_name));
 }
 
 // Returns the cold start that had to find the commit of `receipt`, or null.
@@ -38,7 +41,7 @@ const proto::ColdStart* find_cold_start(const proto::Timeline& timeline,
   }
   // The disks predate that timeline. If they have more than it inherited, it was the one that began
   // on old copies, and the right disks have returned.
-  const bool is_later_timeline = !has_id(timeline.ended_ids()) && receipt.has_inherited_counter() &&
+  const bool is_later_timeline = !has_id(timeline.ended_ids()) && receipt.origin_id() != 0 &&
                                  receipt.origin_id() == timeline.origin_id() &&
                                  receipt.inherited_counter() >= get_inherited_counter(timeline);
   return is_later_timeline ? &*timeline.cold_starts().rbegin() : nullptr;
@@ -70,7 +73,7 @@ void CommitReceipts::add_receipt(ClientSession& client, membership::proto::Respo
   receipt.set_version(entry->get_committed_version());
   receipt.set_origin_id(shard.timeline.origin_id());
   receipt.set_inherited_counter(get_inherited_counter(shard.timeline));
-  receipt.set_tag(compute_tag(context_.options.keys.ticket.front(), client.call_name, receipt));
+  set_tags(context_.options.keys.ticket.front(), client.call_name, receipt);
   // A push that is lost is repeated, and needs the receipt again.
   if (client.roster_version >= receipt.version()) client.receipt_version = receipt.version();
 }
@@ -79,7 +82,9 @@ void CommitReceipts::check_receipt(ClientSession& client) {
   if (!client.presented_receipt || !client.shard->is_recovered) return;
   const std::unique_ptr<CommitReceipt> receipt = std::move(client.presented_receipt);
   const auto has_made_tag = [&](const cluster::SecretKey& key) {
-    return compute_tag(key, client.call_name, *receipt) == receipt->tag();
+    CommitReceipt expected = *receipt;
+    set_tags(key, client.call_name, expected);
+    return expected.tag() == receipt->tag() && expected.origin_tag() == receipt->origin_tag();
   };
   if (is_commit_lost(*client.shard, client.call_name, *receipt) &&
       std::ranges::any_of(context_.options.keys.ticket, has_made_tag)) {

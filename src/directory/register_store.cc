@@ -143,6 +143,7 @@ bool RegisterStore::load_shards(const StoredState& state, const proto::StoredNod
     }
     shard->timeline =
         stored.has_timeline() ? stored.timeline() : derive_timeline(node, stored, is_replica);
+    update_origin(shard->timeline);
     shard->purge_floor = stored.purge_floor();
     shard->restore_counter = stored.restore_counter();
     shard->min_issue_time_ms = stored.min_issue_time_ms();
@@ -372,6 +373,7 @@ void RegisterStore::replace_content(Shard& shard, const ShardContent& content,
   shard.unproven_lineage_ids.clear();
   shard.timeline = std::move(timeline);
   shard.timeline.set_is_intact(true);
+  update_origin(shard.timeline);
   shard.handover.set_is_settled(true);
   mark_shard_dirty(shard);
   for (const auto& [call_name, value] : content.values)

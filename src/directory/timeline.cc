@@ -29,17 +29,26 @@ void merge_cold_start(proto::Timeline& timeline, const proto::ColdStart& other) 
   if (cold_starts.size() > kMaxColdStartCount) cold_starts.DeleteSubrange(0, 1);
 }
 
+bool has_valid_origin(const proto::Timeline& timeline) {
+  return timeline.origin_id() != 0 && std::ranges::count(timeline.ids(), timeline.tracked_id()) > 0;
+}
+
 void merge_history(proto::Timeline& timeline, const proto::Timeline& other) {
   for (const proto::ColdStart& cold_start : other.cold_starts())
     merge_cold_start(timeline, cold_start);
   for (const uint64_t id : other.ended_ids()) add_ended_id(*timeline.mutable_ended_ids(), id);
-  timeline.set_origin_id(std::max(timeline.origin_id(), other.origin_id()));
+  if (has_valid_origin(other) && other.origin_id() > timeline.origin_id()) {
+    timeline.set_origin_id(other.origin_id());
+    timeline.set_tracked_id(timeline.ids(0));
+    timeline.set_is_origin_adopted(other.is_origin_adopted());
+  }
   timeline.set_awaits_witnesses(timeline.awaits_witnesses() || other.awaits_witnesses());
 }
 
 // Whether members may hold receipts of `timeline`. A new or restored one has not served yet.
 bool may_have_witnesses(const proto::Timeline& timeline) {
-  return !timeline.is_derived() && (timeline.origin_id() == 0 || !timeline.cold_starts().empty());
+  return !timeline.is_derived() && (!has_valid_origin(timeline) || timeline.is_origin_adopted() ||
+                                    !timeline.cold_starts().empty());
 }
 
 bool is_intact(const proto::StoredNode& node, const proto::StoredShard& shard, bool is_replica) {
@@ -97,6 +106,15 @@ void clear_history(proto::Timeline& timeline) {
   timeline.clear_origin_id();
 }
 
+void update_origin(proto::Timeline& timeline) {
+  if (has_valid_origin(timeline)) return;
+  // Derived ids outlast a restore.
+  const bool can_adopt = timeline.is_intact() && !timeline.is_derived() && !timeline.ids().empty();
+  timeline.set_origin_id(can_adopt ? timeline.ids(0) : 0);
+  timeline.set_tracked_id(timeline.origin_id());
+  timeline.set_is_origin_adopted(can_adopt);
+}
+
 void erase_other_ids(proto::Timeline& timeline, uint64_t id) {
   const proto::Timeline previous = timeline;
   timeline.Clear();
@@ -104,6 +122,7 @@ void erase_other_ids(proto::Timeline& timeline, uint64_t id) {
   timeline.set_is_intact(previous.is_intact());
   *timeline.mutable_old_disk_names() = previous.old_disk_names();
   if (previous.is_intact()) merge_ended_timeline(timeline, previous);
+  update_origin(timeline);
 }
 
 void add_cold_start(proto::Timeline& timeline, uint64_t max_counter) {
@@ -122,6 +141,7 @@ proto::Timeline make_timeline(uint64_t id) {
   proto::Timeline timeline;
   timeline.add_ids(id);
   timeline.set_origin_id(id);
+  timeline.set_tracked_id(id);
   timeline.set_is_intact(true);
   return timeline;
 }

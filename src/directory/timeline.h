@@ -27,6 +27,9 @@ void merge_timeline(proto::Timeline& timeline, const proto::Timeline& other);
 // Adds the history of `other`, whose ids a rotation to `timeline` has erased.
 void merge_ended_timeline(proto::Timeline& timeline, const proto::Timeline& other);
 void clear_history(proto::Timeline& timeline);
+// Gives an intact timeline a new origin_id if an earlier release may have forgotten an ended id.
+// No receipt from before that then counts as one of a later timeline.
+void update_origin(proto::Timeline& timeline);
 // The second phase of a rotation: erases every id but `id`.
 void erase_other_ids(proto::Timeline& timeline, uint64_t id);
 // A cold start has found the commits of the ended timelines, none of them above `max_counter`.

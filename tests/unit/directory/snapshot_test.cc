@@ -1,5 +1,7 @@
 // Most replicas get old files back and reboot. Whoever has seen a later change stops the shard.
+#include "crypto/keys.h"
 #include "directory/timeline.h"
+#include "membership/messages.pb.h"
 #include "tests/support/known_issue.h"
 #include "tests/unit/directory/recovery_fixture.h"
 
@@ -284,6 +286,129 @@ TEST_F(SnapshotTest, MemberStopsTheShardBesideAReplicaThatWasCutOff) {
   heal_network();
   run_for(membership::kMaxPollGap / 2);
   check_replicas_have_stopped();
+}
+
+// The stored timelines are edited to those that replicas of release 0.6.0 leave.
+class MixedReleaseSnapshotTest : public SnapshotTest {
+ protected:
+  MixedReleaseSnapshotTest() { start_cluster(3, 3, 1); }
+
+  proto::Timeline read_timeline() const {
+    proto::StoredShard shard;
+    for (const auto& [key, bytes] : nodes[0].disk.entries) {
+      if (key.starts_with("shard/") && shard.ParseFromString(bytes)) break;
+    }
+    return shard.timeline();
+  }
+
+  // Restarts the nodes without a reboot.
+  void write_timeline(const proto::Timeline& timeline) {
+    for (size_t node = 0; node < nodes.size(); ++node) {
+      kill_node(node);
+      for (auto& [key, bytes] : nodes[node].disk.entries) {
+        proto::StoredShard shard;
+        if (!key.starts_with("shard/") || !shard.ParseFromString(bytes)) continue;
+        *shard.mutable_timeline() = timeline;
+        bytes = shard.SerializeAsString();
+      }
+      start_node(node);
+    }
+    wait_until_all_available();
+    run_for(kWitnessPeriod + 1s);
+  }
+
+  // Keeps the fields that a replica of release 0.6.0 copies from a donor.
+  static proto::Timeline strip_timeline(const proto::Timeline& timeline) {
+    proto::Timeline stripped;
+    *stripped.mutable_ids() = timeline.ids();
+    stripped.set_is_intact(true);
+    *stripped.add_cold_starts() = *timeline.cold_starts().rbegin();
+    return stripped;
+  }
+
+  // Returns the timeline after a cold start that changes only its ids. A member that is cut off
+  // has a receipt of the ended timeline.
+  proto::Timeline run_unrecorded_cold_start() {
+    isolate_host(join("alice").port);
+    proto::Timeline timeline = read_timeline();
+    reboot_replicas();
+    *timeline.mutable_ids() = read_timeline().ids();
+    return timeline;
+  }
+
+  void check_receipts_stop_no_replica() {
+    heal_network();
+    run_for(membership::kMaxPollGap);
+    for (size_t node = 0; node < nodes.size(); ++node) EXPECT_TRUE(is_available(node)) << node;
+    EXPECT_EQ(sum_counter(&ReplicaCounters::rollback_count), 0);
+  }
+};
+
+TEST_F(MixedReleaseSnapshotTest, UnrecordedColdStartStopsNoShard) {
+  write_timeline(strip_timeline(read_timeline()));
+  write_timeline(strip_timeline(run_unrecorded_cold_start()));
+  check_receipts_stop_no_replica();
+}
+
+// Release 0.6.0 keeps the unknown fields of its own disk, and does not update them.
+TEST_F(MixedReleaseSnapshotTest, UnrecordedColdStartAfterADowngradeStopsNoShard) {
+  write_timeline(run_unrecorded_cold_start());
+  check_receipts_stop_no_replica();
+}
+
+TEST_F(MixedReleaseSnapshotTest, ReceiptFromBeforeARestoreStopsNoShard) {
+  proto::Timeline timeline = strip_timeline(read_timeline());
+  write_timeline(timeline);
+  const std::vector<StoredState> backups = copy_disks();
+  isolate_host(join("alice").port);
+  restore_disks(backups);
+  timeline.set_ids(0, random());
+  write_timeline(timeline);
+  check_receipts_stop_no_replica();
+}
+
+TEST_F(MixedReleaseSnapshotTest, MemberOfALaterTimelineStopsAnUpgradedShard) {
+  write_timeline(strip_timeline(read_timeline()));
+  join("alice");
+  const std::vector<StoredState> copies = copy_disks();
+  reboot_replicas();
+  run_for(membership::kMaxPollGap);
+  kick_identity("mallory");
+  roll_back(list_replicas(), copies);
+  run_for(membership::kMaxPollGap);
+  check_replicas_have_stopped();
+}
+
+TEST_F(MixedReleaseSnapshotTest, ReceiptHasTheTagThatRelease060Verifies) {
+  membership::proto::CommitReceipt receipt;
+  ASSERT_TRUE(receipt.ParseFromString(join("alice").core->get_credentials().commit_receipt));
+  Bytes fields(20);
+  ByteWriter writer(fields);
+  writer.write<uint64_t>(receipt.timeline_id());
+  writer.write<uint64_t>(receipt.version());
+  writer.write_bytes(as_bytes(std::string("call")));
+  const auto digest =
+      crypto::derive_key(keys.ticket.front().secret, "listcast commit receipt 1", fields);
+  EXPECT_EQ(receipt.tag(), ByteReader(digest).read<uint64_t>());
+}
+
+TEST_F(SnapshotTest, ReceiptWithAnEditedInheritedCounterStopsNoShard) {
+  start_cluster(3, 3, 1);
+  const std::vector<StoredState> copies = copy_disks();
+  isolate_host(join("bob").port);
+  const std::vector<StoredState> current_disks = copy_disks();
+  restore_disks(copies);
+  TestClient& alice = join("alice");
+  membership::MemberCredentials credentials = alice.core->get_credentials();
+  alice.port->is_stopped = true;
+  restore_disks(current_disks);
+  membership::proto::CommitReceipt receipt;
+  ASSERT_TRUE(receipt.ParseFromString(credentials.commit_receipt));
+  receipt.set_inherited_counter(std::numeric_limits<uint64_t>::max());
+  credentials.commit_receipt = receipt.SerializeAsString();
+  ASSERT_TRUE(add_client().core->resume(network.now, credentials));
+  run_for(membership::kMaxPollGap);
+  for (size_t node = 0; node < nodes.size(); ++node) EXPECT_TRUE(is_available(node)) << node;
 }
 
 TEST_F(SnapshotTest, PowerLossesDuringChangesStopNoShard) {
