@@ -113,8 +113,12 @@ class ApplyCommand final : public Command {
             "replaces it, and edit again",
             file.string(), current.revision));
       }
-      const ClusterConfig next =
+      ClusterConfig next =
           needs_merge && operator_file.get_base() ? operator_file.merge_edits(current) : edited;
+      // Edits that cancel out are saved too, since a node that is down may have a copy of some.
+      if (next == current && operator_file.get_base() && needs_merge &&
+          edited.revision > operator_file.get_base()->revision)
+        next.revision = std::max(edited.revision, current.revision + 1);
       operator_file.record_submission();
       try {
         ClusterConfig saved =

@@ -5,6 +5,7 @@
 
 #include "cli/common_options.h"
 #include "cli/node_requests.h"
+#include "cli/operator_file.h"
 #include "cli/table.h"
 #include "cluster/edit.h"
 #include "cluster/reload.h"
@@ -45,7 +46,7 @@ class EditCommand : public Command {
     const Edit edit = edit_config(config);
     ++config.revision;
     cluster::check_directory_reload(previous, config);
-    cluster::save_edited_config(options_.get_cluster_file(), config);
+    save_edit(options_.get_cluster_file(), config);
     options_.print_result(
         {{edit.verb, edit.node_names}},
         fmt::format("{}: {} {}\n{}Run `listcast cluster apply`.\n",

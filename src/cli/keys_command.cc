@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/common_options.h"
+#include "cli/operator_file.h"
 #include "cluster/key_lists.h"
 #include "cluster/key_rotation.h"
 #include "cluster/keys_file.h"
@@ -84,7 +85,7 @@ class RotateCommand final : public Command {
     const bool is_changed = cluster::compute_fingerprint(config) != previous_fingerprint;
     if (is_changed) {
       ++config.revision;
-      cluster::save_edited_config(options_.get_cluster_file(), config);
+      save_edit(options_.get_cluster_file(), config);
     }
     std::vector<std::string> files;
     // Each stage of a directory key changes the cluster file, maybe in the interrupted attempt.

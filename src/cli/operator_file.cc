@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
+#include <set>
 
 #include "cli/common_options.h"
 #include "cluster/cluster_file.h"
@@ -17,8 +17,19 @@ using cluster::VersionedConfig;
 
 namespace {
 
-std::filesystem::path get_submitted_file(const std::filesystem::path& cluster_file) {
+// The directory lists as many merged files.
+constexpr size_t kMaxSubmissionCount = 64;
+
+std::filesystem::path get_submission_directory(const std::filesystem::path& cluster_file) {
   return cluster_file.string() + ".submitted";
+}
+
+// The names sort by revision.
+std::filesystem::path get_submitted_file(const std::filesystem::path& cluster_file,
+                                         const cluster::ConfigVersion& version) {
+  return get_submission_directory(cluster_file) /
+         fmt::format("{:010}-{}.toml", version.revision,
+                     fleet::hash_bytes(version.digest).substr(0, 16));
 }
 
 }  // namespace
@@ -36,17 +47,23 @@ OperatorFile::OperatorFile(std::filesystem::path path)
 void OperatorFile::record_submission() const {
   if (!base_ || *base_ == file_.config) return;
   if (is_base_updated_) cluster::save_versioned_config(get_base_file(path_), {*base_, file_.base});
-  cluster::save_versioned_config(get_submitted_file(path_), file_);
+  const std::filesystem::path directory = get_submission_directory(path_);
+  std::filesystem::create_directory(directory);
+  std::set<std::filesystem::path> paths(std::filesystem::directory_iterator(directory), {});
+  for (; paths.size() >= kMaxSubmissionCount; paths.erase(paths.begin()))
+    std::filesystem::remove(*paths.begin());
+  cluster::save_versioned_config(get_submitted_file(path_, cluster::compute_version(file_.config)),
+                                 file_);
 }
 
 void OperatorFile::update_base(const VersionedConfig& stored) {
-  if (!base_ || !std::filesystem::exists(get_submitted_file(path_))) return;
-  VersionedConfig submitted = cluster::load_versioned_config(get_submitted_file(path_));
-  if (std::ranges::count(stored.merged_files, cluster::compute_version(submitted.config)) == 0 ||
-      submitted.config.revision < base_->revision)
-    return;
-  base_ = std::move(submitted.config);
-  is_base_updated_ = true;
+  if (!base_) return;
+  for (const cluster::ConfigVersion& version : stored.merged_files) {
+    const std::filesystem::path path = get_submitted_file(path_, version);
+    if (version.revision < base_->revision || !std::filesystem::exists(path)) continue;
+    base_ = cluster::load_cluster_config(path);
+    is_base_updated_ = true;
+  }
 }
 
 ClusterConfig OperatorFile::merge_edits(const ClusterConfig& stored) const {
@@ -86,7 +103,16 @@ void OperatorFile::save_config(const ClusterConfig& config, const ClusterConfig&
   // With the base first, a crash in between would make the next apply undo the cluster's changes.
   cluster::rebase_config_file(path_, {config, base.base}, path_.string() + ".previous");
   cluster::save_versioned_config(get_base_file(path_), base);
-  std::filesystem::remove(get_submitted_file(path_));
+  // The directory may yet store a copy of the remaining edits.
+  if (config == stored || base.base != file_.base)
+    std::filesystem::remove_all(get_submission_directory(path_));
+}
+
+void save_edit(const std::filesystem::path& path, const ClusterConfig& config) {
+  // The operator may copy either file to the nodes, and load it there by a signal or a restart.
+  OperatorFile(path).record_submission();
+  cluster::save_edited_config(path, config);
+  OperatorFile(path).record_submission();
 }
 
 }  // namespace listcast::cli

@@ -19,7 +19,7 @@ class OperatorFile {
 
   // Call it before the file may reach the directory, by an apply or as a copy.
   void record_submission() const;
-  // If `stored` includes the latest submission, that becomes the base. Otherwise an edit that
+  // The latest submission that `stored` includes becomes the base. Otherwise an edit that
   // undoes it would look like none.
   void update_base(const cluster::VersionedConfig& stored);
 
@@ -39,5 +39,8 @@ class OperatorFile {
   // Whether `base_` is later than its file.
   bool is_base_updated_ = false;
 };
+
+// Replaces the content of an operator's file, and records both versions as submissions.
+void save_edit(const std::filesystem::path& path, const cluster::ClusterConfig& config);
 
 }  // namespace listcast::cli

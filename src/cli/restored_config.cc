@@ -64,6 +64,7 @@ void update_cluster_file(directory::Backup& source, const directory::Backup& dis
   std::optional<fleet::StoredState> state;
   keep_later_state(state, store.read_state());
   keep_later_state(state, disk_store.read_state());
+  const cluster::VersionedConfig restored_file = state ? state->file : cluster::VersionedConfig{};
   const auto keep_later_file = [&](const std::optional<cluster::VersionedConfig>& other) {
     const fleet::StoredState other_state{other.value_or(cluster::VersionedConfig{}),
                                          state ? state->records : fleet::NodeRecords{}};
@@ -75,6 +76,7 @@ void update_cluster_file(directory::Backup& source, const directory::Backup& dis
   if (state && state->file.config.relays != running.relays)
     keep_later_file(fleet::fetch_followed_config(state->file.config, keys));
   if (!state) return;
+  fleet::recover_owners(restored_file, running, *state);
 
   cluster::VersionedConfig& file = state->file;
   if (!operator_file.base.digest.empty() && operator_file.base.revision > file.config.revision)

@@ -17,6 +17,9 @@ using cluster::find_node;
 using cluster::RelayNode;
 using FormerRelay = std::pair<uint64_t, RelayId>;
 
+// The owner of a node that has registered, but whose record a restore has lost.
+constexpr uint64_t kUnknownOwner = 0;
+
 uint64_t hash_node(const auto& node) {
   return compute_digest("node", fmt::format("{} {}", node.site, node.name));
 }
@@ -102,11 +105,21 @@ void apply_deregistration(StoredState& state, const Registration& registration,
   deregister_node(config, registration);
   const std::optional<uint64_t> owner = find_owner(state.records, registration);
   if (config == previous || owner == identify_caller(caller)) return;
-  if (owner && caller.owner)
+  if (owner && owner != kUnknownOwner && caller.owner)
     refuse_foreign_entry(registration.name, "has been registered by another process");
   if (registration.is_gateway &&
       !is_on_gateway_host(*find_node(previous.gateways, registration.name), caller))
     refuse_foreign_entry(registration.name, "is on another host than the request's");
+}
+
+void recover_owners(const cluster::VersionedConfig& earlier, const ClusterConfig& operator_config,
+                    StoredState& state) {
+  const bool has_operator_change = state.file.merged_files != earlier.merged_files;
+  for (const cluster::GatewayNode& gateway : state.file.config.gateways) {
+    if (find_node(earlier.config.gateways, gateway.name) == nullptr &&
+        (!has_operator_change || find_node(operator_config.gateways, gateway.name) == nullptr))
+      state.records.owners.emplace(hash_node(gateway), kUnknownOwner);
+  }
 }
 
 void update_records(const ClusterConfig& previous, StoredState& state) {

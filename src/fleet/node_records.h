@@ -41,6 +41,11 @@ void apply_registration(StoredState& state, const Registration& registration, co
 void apply_deregistration(StoredState& state, const Registration& registration,
                           const Caller& caller);
 
+// `state` has the records of the file `earlier`. Marks the gateways that were added since as
+// registered, except those that the operator may have listed.
+void recover_owners(const cluster::VersionedConfig& earlier,
+                    const cluster::ClusterConfig& operator_config, StoredState& state);
+
 // Call it after each change from `previous`. It reserves the ids of the removed relays, and gives
 // an added relay another id if its own is reserved for another name.
 void update_records(const cluster::ClusterConfig& previous, StoredState& state);

@@ -22,8 +22,10 @@ from harness.local_cluster import (
     LISTCAST, SOURCE_DIRECTORY, TIMEOUT_SECONDS, Cluster, start_process, wait_until,
 )
 from meeting_page import Meeting, MeetingPage
+from registered_nodes import start_registered_node, wait_for_running_nodes
 from test_backend import Deployment
 from test_browser_promises import CONNECT_SCRIPT, read_arrivals, wait_for_frames
+from test_cluster_file import DIRECTORIES, DeployedCluster
 from test_fleet_maintenance import wait_until_safe_to_restart
 
 PREVIOUS_SOURCE = Path(os.environ["LISTCAST_PREVIOUS_SOURCE"]).resolve()
@@ -243,3 +245,49 @@ def test_rolling_upgrade_loses_nothing(make_cluster: Any, order: str) -> None:
         assert "invalid_token" in refusal.stderr or "revoked" in refusal.stderr, refusal.stderr
         cluster.run_command("status", "--wait", TIMEOUT_SECONDS)
         assert cluster.run_json("loss", "list")["verdicts"] == []
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="relays of 0.6.0 serve no cluster file")
+def test_restore_keeps_the_revisions_of_previous_relays(tmp_path):
+    with DeployedCluster(tmp_path / "cluster", relays_per_site=1) as cluster:
+        cluster.program = PREVIOUS_LISTCAST
+        cluster.start_nodes(*cluster.read_nodes("relay"))
+        cluster.program = LISTCAST
+        cluster.start_all()
+        cluster.run_command("cluster", "apply")
+        backup = cluster.directory / "backup"
+        cluster.run_command("directory", "backup", backup)
+        text = cluster.cluster_file.read_text()
+        cluster.run_command("cluster", "add-site", "sydney", *cluster.allocate_hosts(1))
+        cluster.run_command("cluster", "apply")
+        # Another operator restores.
+        for suffix in (".toml", ".toml.applied"):
+            cluster.cluster_file.with_suffix(suffix).write_text(text)
+        cluster.erase_disks(*DIRECTORIES)
+        cluster.start_nodes(*DIRECTORIES)
+        cluster.run_command("directory", "restore", backup, cwd=cluster.directory)
+        wait_until(lambda: cluster.run_command("cluster", "apply", "--wait", 0, exit_code=None)
+                   .returncode in (0, 6))
+        if "sydney" not in cluster.list_stored_names("sites"):
+            raise LookupError("the stored file lacks the site")
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="0.6.0 records no registrations")
+def test_gateway_that_registered_before_the_upgrade_can_move(tmp_path):
+    with DeployedCluster(tmp_path / "cluster", program=PREVIOUS_LISTCAST) as cluster:
+        cluster.start_all()
+        start_registered_node(cluster, "gateway", "moving", *cluster.allocate_hosts(1))
+        wait_for_running_nodes(cluster)
+        cluster.stop_node("moving", signal.SIGKILL)
+        cluster.program = LISTCAST
+        for name in DIRECTORIES:
+            wait_until_safe_to_restart(cluster, name)
+            cluster.stop_node(name)
+            cluster.start_node(name)
+        log_file = cluster.get_log_file("moving")
+        log_file.unlink()
+        start_registered_node(cluster, "gateway", "moving", *cluster.allocate_hosts(1))
+        wait_until(lambda: any(text in log_file.read_text()
+                               for text in ("is in revision", "listed by an operator")))
+        if "listed by an operator" in log_file.read_text():
+            raise LookupError("the directory has refused the registration")

@@ -277,6 +277,66 @@ def test_apply_undoes_an_edit_that_was_copied(cluster):
     assert not cluster.list_stored_names("gateways")
 
 
+def copy_with_hangup(cluster):
+    cluster.install_file(*DIRECTORIES)
+    for name in DIRECTORIES:
+        cluster.processes[name].send_signal(signal.SIGHUP)
+
+
+def test_apply_undoes_a_copy_that_was_loaded_by_a_signal(cluster):
+    cluster.run_command("cluster", "apply", "--wait", 0, exit_code=None)
+    cluster.run_command("cluster", "add-gateway", "site-0", *cluster.allocate_hosts(1))
+    copy_with_hangup(cluster)
+    wait_until(lambda: cluster.list_stored_names("gateways"))
+    cluster.run_command("cluster", "add-site", "sydney", *cluster.allocate_hosts(1))
+    cluster.run_command("cluster", "remove-gateway", "site-0-gateway-0")
+    cluster.run_command("cluster", "apply", "--wait", 0, exit_code=None)
+    assert not cluster.list_stored_names("gateways")
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="no command has seen the copied file")
+def test_apply_undoes_a_manual_edit_that_was_loaded_by_a_signal(cluster):
+    cluster.run_command("cluster", "apply", "--wait", 0, exit_code=None)
+    text = cluster.cluster_file.read_text()
+    cluster.cluster_file.write_text(text.replace("weight = 1", "weight = 2", 1))
+    copy_with_hangup(cluster)
+    wait_until(lambda: cluster.fetch_stored_config()["relays"][0]["weight"] == 2)
+    cluster.cluster_file.write_text(text)
+    cluster.run_command("cluster", "apply", "--wait", 0, exit_code=None)
+    if cluster.fetch_stored_config()["relays"][0]["weight"] != 1:
+        raise LookupError("the stored file lacks the edit")
+
+
+def test_returning_node_does_not_store_a_copy_that_an_apply_has_undone(cluster):
+    name = DIRECTORIES[0]
+    cluster.run_command("cluster", "apply")
+    cluster.stop_node(name)
+    cluster.run_command("cluster", "add-gateway", "site-0", *cluster.allocate_hosts(1))
+    cluster.install_file(name)
+    cluster.run_command("cluster", "remove-gateway", "site-0-gateway-0")
+    wait_until(lambda: cluster.run_command("cluster", "apply", "--wait", 0, exit_code=None)
+               .returncode == 6)
+    cluster.start_node(name)
+    wait_until(lambda: "has stored a later file" in cluster.get_log_file(name).read_text()
+               or cluster.list_stored_names("gateways"))
+    assert not cluster.list_stored_names("gateways")
+
+
+def test_gateway_that_registered_since_the_backup_can_move(cluster):
+    cluster.run_command("cluster", "apply")
+    backup = cluster.directory / "backup"
+    cluster.run_command("directory", "backup", backup)
+    start_registered_node(cluster, "gateway", "moving", *cluster.allocate_hosts(1))
+    wait_for_running_nodes(cluster)
+    cluster.erase_disks(*DIRECTORIES)
+    cluster.start_nodes(*DIRECTORIES)
+    cluster.run_command("directory", "restore", backup, cwd=cluster.directory)
+    wait_for_running_nodes(cluster)
+    cluster.stop_node("moving", signal.SIGKILL)
+    start_registered_node(cluster, "gateway", "moving", *cluster.allocate_hosts(1))
+    wait_for_running_nodes(cluster)
+
+
 def test_gateway_with_the_name_of_a_relay_is_refused(cluster):
     host = cluster.allocate_hosts(1)[0]
     arguments = list_register_arguments(cluster, "gateway", "site-0-relay-0", host)

@@ -5,6 +5,7 @@
 #include "cluster/config_source.h"
 #include "fleet/config_change.h"
 #include "io/temporary_directory.h"
+#include "tests/support/known_issue.h"
 #include "tests/unit/discovery/test_cluster.h"
 
 namespace listcast::fleet {
@@ -82,7 +83,7 @@ class Fleet {
     for (int count = 0; count < 2; ++count) {
       EXPECT_TRUE(sources_[index]->load_config() == stored.config);
       EXPECT_THAT([&] { sources_[index]->run_reload([] {}); },
-                  testing::ThrowsMessage<cluster::ConfigError>(testing::HasSubstr(cause)));
+                  ::testing::ThrowsMessage<cluster::ConfigError>(::testing::HasSubstr(cause)));
       submit_edits(index);
       EXPECT_TRUE(state_.file == stored);
       restart_node(index);
@@ -188,7 +189,7 @@ TEST(CopiedFileTest, AcceptedEditsAndRegistrationsAreAllStored) {
       ASSERT_LT(required_edit_count, accepted_edit_count);
       const auto followed = std::make_shared<VersionedConfig>(fleet.get_stored_file());
       ASSERT_THAT(fleet.get_source(last_index).preview_config(followed).refusal,
-                  testing::HasSubstr("may lack changes"));
+                  ::testing::HasSubstr("may lack changes"));
       accepted_edit_count = required_edit_count;
       ASSERT_TRUE(has_accepted_edits(stored));
     }
@@ -311,6 +312,34 @@ TEST(CopiedFileTest, FileOfLostRevisionsErasesNothingThatWasAppliedSinceTheResto
       EXPECT_TRUE(fleet.get_stored_file().config == lost_file.config);
     }
   }
+}
+
+TEST(CopiedFileTest, KnownIssueReturningNodeStoresAReplacedCopyOfTheSameRevision) {
+  Fleet fleet;
+  for (const size_t index : {0, 1}) fleet.follow_directory(index);
+  const VersionedConfig file = edit_weight(fleet.get_stored_file(), 0, 2);
+  ASSERT_TRUE(fleet.copy_file(0, file));
+  ASSERT_TRUE(fleet.copy_file(1, edit_weight(file, 0, 1, 0)));
+  fleet.submit_edits(1);
+  fleet.start_node(0, file);
+  fleet.submit_edits(0);
+  testing::expect_known_issue(
+      [&] { EXPECT_EQ(fleet.get_stored_file().config.relays[0].weight, 1); });
+}
+
+TEST(CopiedFileTest, KnownIssueFileOfLostRevisionsKeepsTheRegistrationsSinceTheRestore) {
+  Fleet fleet;
+  const VersionedConfig backup = fleet.get_stored_file();
+  for (int count = 0; count < 3; ++count) fleet.register_relay();
+  const VersionedConfig lost_file = fleet.get_stored_file();
+  fleet.restore_file(backup);
+  fleet.register_relay();
+  fleet.follow_directory(0);
+  ASSERT_TRUE(fleet.copy_file(0, lost_file));
+  fleet.submit_edits(0);
+  testing::expect_known_issue([&] {
+    EXPECT_EQ(fleet.get_stored_file().config.relays.size(), lost_file.config.relays.size() + 1);
+  });
 }
 
 TEST(CopiedFileTest, FileWithoutABaseHasToListTheRegisteredNodes) {
