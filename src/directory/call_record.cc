@@ -73,7 +73,10 @@ OperationResult CallRecord::apply_operation(const Operation& operation) {
     erase_decisions(value_);
   }
   OperationResult result = dispatch_operation(operation);
-  if (operation.kind == Kind::kEnd && result.is_change) erase_decisions(value_);
+  if (operation.kind == Kind::kEnd && result.is_change) {
+    erase_decisions(value_);
+    for (proto::Departure& departure : *value_.mutable_departures()) revoke_rejoin(departure);
+  }
   if (!had_members || !get_value().members().empty()) return result;
   const membership::CallSettings& settings = get_roster().settings;
   if (settings.is_created() && operation.kind != Kind::kEnd) {
@@ -308,8 +311,12 @@ OperationResult CallRecord::apply_removal(const Operation& operation) {
 
 OperationResult CallRecord::end_call_without_members() {
   if (!is_active(get_value())) {
-    // apply_operation erases the decisions that have outlasted the call.
-    const bool is_change = has_decisions(get_value());
+    // apply_operation erases the decisions and revokes the rejoins that have outlasted the call.
+    const bool is_change =
+        has_decisions(get_value()) ||
+        std::ranges::any_of(get_value().departures(), [&](const proto::Departure& departure) {
+          return permits_rejoin(departure, get_unrecorded_age());
+        });
     if (is_change) begin_change();
     return {Status::kRefused, RefusalReason::kNotMember, is_change};
   }

@@ -20,6 +20,8 @@ constexpr size_t kMaxDepartureCount = 180;
 constexpr size_t kDepartureSize = 32;
 // One identity gets at most 36 departures, and twelve that compete get 11 each.
 constexpr size_t kDepartureReserveFactor = 4;
+// A Departure.rejoin_token_hash that admits no token.
+constexpr uint32_t kRevokedTokenHash = 1;
 
 uint32_t add_milliseconds(uint32_t age_ms, Duration elapsed) {
   return static_cast<uint32_t>(std::min<int64_t>(age_ms + elapsed / 1ms, UINT32_MAX));
@@ -42,6 +44,15 @@ const proto::Departure* find_departure(const proto::CallValue& value, uint64_t i
 
 bool is_refusal(const proto::Departure& departure) {
   return departure.refusal_reason() != 0;
+}
+
+bool permits_rejoin(const proto::Departure& departure, Duration elapsed) {
+  return departure.rejoin_token_hash() > kRevokedTokenHash &&
+         1ms * departure.age_ms() + elapsed < membership::kRejoinPeriod;
+}
+
+void revoke_rejoin(proto::Departure& departure) {
+  if (departure.rejoin_token_hash() != 0) departure.set_rejoin_token_hash(kRevokedTokenHash);
 }
 
 void age_departures(proto::CallValue& value, Duration elapsed) {

@@ -16,6 +16,11 @@ inline constexpr Duration kMinDepartureRetention = 20s;
 const proto::Departure* find_departure(const proto::CallValue& value, uint64_t incarnation);
 // Whether the departure shows that its incarnation never was a member.
 bool is_refusal(const proto::Departure& departure);
+// Whether the departure's token admits a new member even if it has expired. `elapsed` is the time
+// since the latest change of the call's value.
+bool permits_rejoin(const proto::Departure& departure, Duration elapsed);
+// Makes permits_rejoin false for `departure`, without changing its size.
+void revoke_rejoin(proto::Departure& departure);
 
 // Adds `elapsed` to the ages in `value`.
 void age_departures(proto::CallValue& value, Duration elapsed);

@@ -32,8 +32,7 @@ void restrict_address(Member& member, const SocketAddress& media_address) {
 bool can_rejoin(const proto::CallValue& value, Duration elapsed, const Operation& join) {
   const proto::Departure* departure = find_departure(value, join.previous_incarnation);
   return departure != nullptr && departure->identity_hash() == join.identity_hash &&
-         departure->rejoin_token_hash() == join.token_hash &&
-         1ms * departure->age_ms() + elapsed < membership::kRejoinPeriod;
+         departure->rejoin_token_hash() == join.token_hash && permits_rejoin(*departure, elapsed);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "directory/departures.h"
 #include "directory/revocation.h"
 #include "membership/protocol.h"
 #include "membership/roster_codec.h"
@@ -60,6 +61,14 @@ void restrict_update(GrantsUpdate& update, const Grants& token) {
 // Includes the entry's tag and length.
 size_t get_stored_size(const proto::Moderation& entry) {
   return entry.muted_sources() == 0 && entry.grants_issue_ms() == 0 ? 0 : entry.ByteSizeLong() + 3;
+}
+
+bool has_identity_decisions(const proto::CallValue& value, uint32_t identity_hash) {
+  const auto has_same_identity = [&](const auto& entry) {
+    return static_cast<uint32_t>(entry.identity_hash()) == identity_hash;
+  };
+  return std::ranges::any_of(value.moderations(), has_same_identity) ||
+         std::ranges::any_of(value.profile_decisions(), has_same_identity);
 }
 
 }  // namespace
@@ -169,11 +178,7 @@ bool retains_decisions(const proto::CallValue& value, Duration elapsed) {
                                  [](const auto& departure) { return departure.member_id() != 0; });
   if (last == departures.rend() || 1ms * last->age_ms() + elapsed >= membership::kPurgeInterval)
     return false;
-  const auto is_of_last_member = [&](const auto& entry) {
-    return static_cast<uint32_t>(entry.identity_hash()) == last->identity_hash();
-  };
-  return std::ranges::any_of(value.moderations(), is_of_last_member) ||
-         std::ranges::any_of(value.profile_decisions(), is_of_last_member);
+  return has_identity_decisions(value, last->identity_hash());
 }
 
 bool has_decisions(const proto::CallValue& value) {
@@ -181,6 +186,9 @@ bool has_decisions(const proto::CallValue& value) {
 }
 
 void erase_decisions(proto::CallValue& value) {
+  for (proto::Departure& departure : *value.mutable_departures()) {
+    if (has_identity_decisions(value, departure.identity_hash())) revoke_rejoin(departure);
+  }
   value.clear_moderations();
   value.clear_profile_decisions();
 }

@@ -34,6 +34,7 @@ membership::Member build_token_member(const proto::CallValue& value, const Opera
 // by a leave or a reload. `elapsed` is the time since the latest change of `value`.
 bool retains_decisions(const proto::CallValue& value, Duration elapsed);
 bool has_decisions(const proto::CallValue& value);
+// Also revokes the rejoins of their identities, whose expired tokens would otherwise escape them.
 void erase_decisions(proto::CallValue& value);
 
 }  // namespace listcast::directory

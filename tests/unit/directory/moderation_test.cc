@@ -59,6 +59,54 @@ TEST_F(ModerationTest, ExpiredTokenAdmitsOnlyItsOwnMemberSoonAfterALeave) {
   EXPECT_EQ(try_rejoin(token, third_id), RefusalReason::kExpiredToken);
 }
 
+class ExpiredTokenRejoinTest : public ModerationTest {
+ protected:
+  void join_with_short_token() {
+    token_ = make_token("ann", "call", 3s);
+    rejoin_member(token_);
+    ann_ = &clients.back();
+    secret_id_ = ann_->core->get_credentials().secret_id;
+    run_for(5s);
+  }
+
+  RefusalReason try_rejoin() {
+    TestClient& client = add_client();
+    const RequestId id = client.core->join(
+        network.now,
+        {.token = token_, .public_key = random.generate_key(), .predecessor = {{secret_id_, {}}}});
+    return wait_for_result(client, id, true).reason;
+  }
+
+  std::string token_;
+  TestClient* ann_ = nullptr;
+  uint64_t secret_id_ = 0;
+};
+
+TEST_F(ExpiredTokenRejoinTest, RejoinIsRefusedIfTheMembersDecisionsHaveEndedWithTheCall) {
+  for (const bool is_muted : {false, true}) {
+    TestClient& host = join("host");
+    join_with_short_token();
+    if (is_muted) {
+      ASSERT_EQ(update_member("ann", {{.can_subscribe = false}, {}, kMicrophone}).status,
+                Status::kSaved);
+    }
+    leave(*ann_);
+    leave(host);
+    join("host");
+    EXPECT_EQ(try_rejoin(), is_muted ? RefusalReason::kExpiredToken : RefusalReason::kNone);
+  }
+}
+
+TEST_F(ExpiredTokenRejoinTest, RejoinIsRefusedAfterTheBackendHasEndedTheCall) {
+  for (const bool has_other_member : {true, false}) {
+    if (has_other_member) join("host");
+    join_with_short_token();
+    leave(*ann_);
+    run_admin_request(0, {Action::kEnd, "call"});
+    EXPECT_EQ(try_rejoin(), RefusalReason::kExpiredToken) << has_other_member;
+  }
+}
+
 TEST_F(ModerationTest, MuteOutlastsEveryTokenAndGrantsOnlyEarlierOnes) {
   join("host");
   const std::string earlier_token = make_token("ann");
