@@ -71,9 +71,16 @@ void GatewayTelemetry::sample_browser(TimePoint now, Browser& browser,
   const bool is_idle = sample.sent_packet_count == previous.sent_packet_count;
   const bool is_heard =
       sample.silence < (is_idle ? kIdleSilenceTimeout : telemetry::kSampleInterval);
+  const bool has_new_feedback = sample.downlink.packet_count != previous.downlink.packet_count;
+  if (sample.uplink.packet_count > previous.uplink.packet_count) {
+    browser.may_lose_feedback = 2 * (sample.uplink.lost_count - previous.uplink.lost_count) >
+                                sample.uplink.packet_count - previous.uplink.packet_count;
+  } else if (has_new_feedback) {
+    browser.may_lose_feedback = false;
+  }
   const bool is_unanswered = std::exchange(browser.awaits_feedback, !is_idle) && !is_idle &&
-                             is_heard && sample.has_feedback &&
-                             sample.downlink.packet_count == previous.downlink.packet_count;
+                             is_heard && sample.has_feedback && !has_new_feedback &&
+                             !browser.may_lose_feedback;
   browser.unanswered_round_count += is_unanswered;
   link::SessionStatistics statistics{.sent_datagram_count = sample.downlink.packet_count,
                                      .inbound = to_counters(sample.uplink),

@@ -100,6 +100,8 @@ class GatewayTelemetry {
     BrowserSample sample;
     // The previous round has sent it media.
     bool awaits_feedback = false;
+    // Its uplink has lost most of the latest media, and so probably its feedback too.
+    bool may_lose_feedback = false;
     // The rounds in which it was heard, but reported no media of that round or the previous one.
     uint64_t unanswered_round_count = 0;
   };

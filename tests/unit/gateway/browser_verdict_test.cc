@@ -91,6 +91,32 @@ TEST_P(BrowserVerdictTest, DeadUplinkIsNoDeadDownlink) {
   EXPECT_THAT(list_verdicts(), ElementsAre(Pair(VerdictKind::kUnreachable, HopType::kUplink)));
 }
 
+TEST_P(BrowserVerdictTest, FeedbackThatTheUplinkLosesIsNoDeadDownlink) {
+  start_browsers();
+  size_t packet_count = 0;
+  // One in 10 RTP packets passes, and no RTCP packet.
+  drop_datagrams([&](const Datagram& datagram) {
+    if (datagram.source.get_ipv4() != kFirstBrowserHost || datagram.bytes[0] >> 6 != 2)
+      return false;
+    const bool is_rtcp = datagram.bytes[1] >= 192 && datagram.bytes[1] < 224;
+    return is_rtcp || ++packet_count % 10 != 0;
+  });
+  sample_for(kAttributionTimeout);
+  EXPECT_THAT(list_verdicts(), Contains(Pair(VerdictKind::kLoss, HopType::kUplink)));
+  EXPECT_EQ(list_verdicts().count({VerdictKind::kUnreachable, HopType::kDownlink}), 0);
+}
+
+TEST_P(BrowserVerdictTest, DeadDownlinkIsUnreachableDespiteModerateUplinkLoss) {
+  start_browsers();
+  size_t datagram_count = 0;
+  drop_datagrams([&](const Datagram& datagram) {
+    return datagram.destination.get_ipv4() == kFirstBrowserHost ||
+           (datagram.source.get_ipv4() == kFirstBrowserHost && ++datagram_count % 5 == 0);
+  });
+  sample_for(5s);
+  EXPECT_THAT(list_verdicts(), Contains(Pair(VerdictKind::kUnreachable, HopType::kDownlink)));
+}
+
 TEST_P(BrowserVerdictTest, GatewayWithoutRelaysIsNotReadyUntilOneAnswers) {
   start_browsers();
   const TimePoint heal_time = now() + 20s;
