@@ -87,6 +87,7 @@ class BrowserSession final : MediaConnection::Handler,
   void create_client(const std::string& token, uint64_t join_order = 0,
                      std::optional<membership::Predecessor> predecessor = {});
   void finish_probe(ProbeResultEvent result);
+  void finish_rebuild();
   // Returns whether the browser has been sent to the call's gateway.
   bool try_redirect_join(const JoinRequest& request);
   void check_join_delay();
@@ -201,6 +202,8 @@ class BrowserSession final : MediaConnection::Handler,
   std::unique_ptr<ClusterProbe> probe_;
   // It waits for `probe_`.
   std::unique_ptr<RebuildRequest> rebuild_;
+  // Until when the rebuild waits for a leave that was pending when its probe started.
+  TimePoint leave_deadline_;
 };
 
 }  // namespace listcast::gateway

@@ -22,6 +22,8 @@ constexpr double kMaxDataMessageCost = 750;
 constexpr double kReservedMessageCost = 50;
 // A resumed client learns of its removal within this time, and must not renew its record before.
 constexpr Duration kMembershipCheckDuration = 3s;
+// For a rebuild that follows its member's leave. SDKs wait 5 s for the answer, which needs a join.
+constexpr Duration kPendingLeaveTimeout = 3s;
 
 double get_message_cost(std::string_view message) {
   return std::max<double>(1, message.size() / kMessageUnitBytes);
@@ -208,15 +210,26 @@ void BrowserSession::handle_request(const ProbeRequest& request) {
 void BrowserSession::handle_request(const RebuildRequest& request) {
   handle_request(ProbeRequest{request.resumption.record, /*reads_roster=*/true});
   rebuild_ = std::make_unique<RebuildRequest>(request);
+  const ConnectionTable::Key key = read_connection_key(request.join.token, /*is_standby=*/false);
+  leave_deadline_ = resources_.connections.has_leave(key) ? now_ + kPendingLeaveTimeout : now_;
+}
+
+void BrowserSession::finish_rebuild() {
+  Request next = probe_->can_rejoin() ? Request(rebuild_->join) : Request(rebuild_->resumption);
+  // The read may have preceded the leave, which would then end the resumed membership.
+  if (!probe_->can_rejoin() && now_ < leave_deadline_) {
+    const auto key = read_connection_key(rebuild_->join.token, /*is_standby=*/false);
+    if (resources_.connections.has_leave(key)) return;
+    next = *rebuild_;
+  }
+  rebuild_.reset();
+  probe_.reset();
+  set_state(State::kNew);
+  dispatch_request(next);
 }
 
 void BrowserSession::finish_probe(ProbeResultEvent result) {
-  if (const auto rebuild = std::exchange(rebuild_, nullptr)) {
-    set_state(State::kNew);
-    return dispatch_request(std::exchange(probe_, nullptr)->can_rejoin()
-                                ? Request(rebuild->join)
-                                : Request(rebuild->resumption));
-  }
+  if (rebuild_) return finish_rebuild();
   result.has_room = resources_.health.get_health(now_) < Health::kSlow &&
                     resources_.connections.get_used_share() < 1 &&
                     !resources_.admission.check_request(RequestClass::kJoin, 0);

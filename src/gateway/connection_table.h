@@ -47,6 +47,7 @@ class ConnectionTable {
   }
   // Whether the identity of `key` has an active connection, which a new one would only replace.
   bool has_member(const Key& key) const { return has_entry({key.call, key.identity}, false); }
+  bool has_leave(const Key& key) const { return has_entry(key, /*is_leave=*/true); }
   // Makes sure that `admit_connection` will find room, so that no saved join is refused. Returns
   // false while other reservations hold the last entries. Throws SignalingError if `key` has no
   // entry and the table is full.

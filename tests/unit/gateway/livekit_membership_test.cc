@@ -1,4 +1,5 @@
 // When a LiveKit client's membership ends, and what a rebuilt connection keeps.
+#include "tests/support/known_issue.h"
 #include "tests/unit/gateway/livekit_fixture.h"
 #include "webrtc/dtls_records.h"
 
@@ -31,6 +32,24 @@ class LiveKitMembershipTest : public LiveKitFixture {
     client.send_request(request);
     client.websocket->close();
     run_for(300ms);
+  }
+
+  // The directory receives nothing for `pause`, and then all that was sent to it meanwhile.
+  Client rebuild_during_directory_pause(Duration pause, size_t gateway_index) {
+    const Client first = connect_fully(create_short_token());
+    const auto filter = network_.filter;
+    const TimePoint end_time = now() + pause;
+    network_.filter = [&](const testing::MemoryNetwork::Datagram& datagram) {
+      if (datagram.destination != directory_port_->address || now() >= end_time)
+        return filter(datagram);
+      network_.deliver_after(end_time - now(), datagram);
+      return false;
+    };
+    send_leave(first);
+    const Client second = connect_client(first.take_token(), false, gateway_index);
+    run_for(pause + 1s);
+    network_.filter = filter;
+    return second;
   }
 
   // Sends the close_notify of the connection that `token` continues.
@@ -112,6 +131,26 @@ TEST_P(LiveKitMembershipTest, RebuildAfterASavedLeaveJoinsWithTheExpiredTokenAnd
   const Client second = connect_client(first.take_token(), false, 1);
   EXPECT_EQ(take_join(second).participant().name(), "Annie");
   EXPECT_THAT(list_identities(), ElementsAre("ann"));
+}
+
+TEST_P(LiveKitMembershipTest, RebuildWaitsForThePendingLeaveOfItsMember) {
+  for (const Duration pause : {500ms, 1500ms, 2500ms}) {
+    const Client client = rebuild_during_directory_pause(pause, 0);
+    EXPECT_EQ(take_join(client).participant().identity(), "ann");
+    EXPECT_FALSE(client.websocket->is_closed) << pause / 1ms;
+  }
+}
+
+TEST_P(LiveKitMembershipTest, KnownIssueRebuildOutlastsALeaveThatIsPendingAtAnotherGateway) {
+  const Client client = rebuild_during_directory_pause(1500ms, 1);
+  ASSERT_EQ(client.take_responses(lk::SignalResponse::kJoin).size(), 1);
+  testing::expect_known_issue([&] { EXPECT_FALSE(client.websocket->is_closed); });
+}
+
+TEST_P(LiveKitMembershipTest, KnownIssueRebuildOutlastsALeaveThatIsPendingForLong) {
+  const Client client = rebuild_during_directory_pause(4s, 0);
+  ASSERT_EQ(client.take_responses(lk::SignalResponse::kJoin).size(), 1);
+  testing::expect_known_issue([&] { EXPECT_FALSE(client.websocket->is_closed); });
 }
 
 TEST_P(LiveKitMembershipTest, RebuildNeedsNoDirectoryAndStartsFromTheRosterThatTheClientHas) {
