@@ -18,18 +18,30 @@ bool has_data(const NodeReport& report) {
   return has_disk_report(report) && !report.status.at("disk").at("blank");
 }
 
-// Waits up to `timeout` for all nodes to answer. If one has data, it returns that node's name.
-std::optional<std::string> find_disk_with_data(const DirectoryNodes& nodes, Duration timeout) {
-  const std::vector<NodeReport> reports = nodes.wait_for_reports(
+// Waits up to `timeout` for all nodes to answer, or for one that has data.
+std::vector<NodeReport> wait_for_disks(const DirectoryNodes& nodes, Duration timeout) {
+  std::vector<NodeReport> reports = nodes.wait_for_reports(
       [](const auto& latest) {
         return std::ranges::any_of(latest, has_data) ||
                std::ranges::all_of(latest, has_disk_report);
       },
       timeout);
-  if (const auto report = std::ranges::find_if(reports, has_data); report != reports.end())
-    return nodes.get_name(report - reports.begin());
-  nodes.require_disk_reports(reports);
-  return std::nullopt;
+  if (std::ranges::none_of(reports, has_data)) nodes.require_disk_reports(reports);
+  return reports;
+}
+
+// One replica of a shard suffices, because the first cold start merges the disks.
+void require_token_revocation(const DirectoryNodes& nodes, const std::vector<NodeReport>& reports) {
+  const auto earlier_count = std::ranges::count_if(reports, [](const NodeReport& report) {
+    return !report.status.at("disk").value("can_revoke_tokens", false);
+  });
+  if (std::cmp_less(earlier_count, nodes.get_config().directory.replica_count)) return;
+  throw CommandError(
+      ExitCode::kUnavailable,
+      fmt::format("{} directory nodes run release 0.6.0, which cannot refuse earlier "
+                  "tokens. Upgrade them first, or pass --keep-tokens if no "
+                  "directory has run with these token keys",
+                  earlier_count));
 }
 
 // Returns whether the new directory refuses the earlier tokens. Can be repeated after an error.
@@ -62,14 +74,15 @@ class InitCommand final : public Command {
     if (keeps_tokens_ && keys.token.empty())
       throw cluster::ConfigError("--keep-tokens needs a keys file with a [[token]] key");
     const DirectoryNodes nodes(options_.load_config(), keys);
-    const std::optional<std::string> node_name = find_disk_with_data(nodes, 1s * wait_seconds_);
+    const std::vector<NodeReport> disks = wait_for_disks(nodes, 1s * wait_seconds_);
     const std::string proof = cluster::take_unused_key_proof(options_.get_cluster_file());
-    if (node_name) {
+    if (const auto disk = std::ranges::find_if(disks, has_data); disk != disks.end()) {
       throw CommandError(ExitCode::kCheckFailed,
                          fmt::format("the directory is already initialized: {} has data. If its "
                                      "shards are stopped, `listcast status` names the remedy",
-                                     *node_name));
+                                     nodes.get_name(disk - disks.begin())));
     }
+    if (!keeps_tokens_ && proof.empty()) require_token_revocation(nodes, disks);
     const bool revokes_tokens =
         initialize_disks(nodes, keeps_tokens_ ? cluster::compute_unused_key_proof(keys) : proof);
     const std::vector<NodeReport> reports = nodes.wait_for_reports(

@@ -67,7 +67,8 @@ json format_disk(const DirectoryNodeStatus& status) {
   return {{"blank", disk.is_blank},
           {"directory_id",
            disk.directory_id ? json(fmt::format("{:016x}", *disk.directory_id)) : json()},
-          {"counter", disk.counter}};
+          {"counter", disk.counter},
+          {"can_revoke_tokens", true}};
 }
 
 }  // namespace

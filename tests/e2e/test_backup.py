@@ -1,6 +1,9 @@
 """`listcast directory init`, `backup` and `restore`, as docs/operations.md describes them."""
 
 import contextlib
+import http.server
+import json
+import pathlib
 import select
 import shutil
 import signal
@@ -368,3 +371,46 @@ def test_restore_ends_the_wait_for_a_lost_removed_node(make_cluster, tmp_path):
         cluster.wait_until_ready(*NODES[1:4])
         assert list_calls(cluster) == set(CALLS)
         clients[0].leave().wait()
+
+
+class EarlierReleaseHandler(http.server.BaseHTTPRequestHandler):
+    """Answers like an empty directory node of release 0.6.0, and records the POST requests."""
+
+    def do_GET(self):
+        self.send_json(self.server.status)
+
+    def do_POST(self):
+        self.server.post_paths.append(self.path)
+        self.send_json({"accepted": True})
+
+    def send_json(self, value):
+        body = json.dumps(value).encode()
+        self.send_response(200)
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
+
+
+def test_init_changes_nothing_if_a_shard_could_not_refuse_earlier_tokens(make_cluster):
+    cluster = generate_cluster(make_cluster)
+    pathlib.Path(f"{cluster.cluster_file}.uninitialized").unlink()
+    start_nodes(cluster)
+    wait_for_advice(cluster, "`listcast directory init`")
+    post_paths = []
+    with contextlib.ExitStack() as stack:
+        for name in NODES[:3]:
+            status = cluster.fetch_json(name, "/v1/status")
+            status["disk"].pop("can_revoke_tokens", None)
+            cluster.stop_node(name)
+            host, port = cluster.read_nodes()[name]["admin_address"].split(":")
+            server = http.server.HTTPServer((host, int(port)), EarlierReleaseHandler)
+            stack.enter_context(server)
+            server.status, server.post_paths = status, post_paths
+            threading.Thread(target=server.serve_forever, daemon=True).start()
+            stack.callback(server.shutdown)
+        result = cluster.run_command("directory", "init", "--wait=3", exit_code=3)
+        assert post_paths == []
+        assert "cannot refuse earlier tokens" in result.stderr
+        # The mock nodes never become ready.
+        cluster.run_command("directory", "init", "--wait=3", "--keep-tokens", exit_code=3)
+        assert len(post_paths) == 3
