@@ -67,8 +67,10 @@ ConnectRequest read_connect_request(const GatewayConfig& config, const http::Htt
     const WallTime now = io::read_wall_clock();
     if (const auto record = open_record(config.keys.gateway, now, result.token.record)) {
       // Android's SDK repeats one token for all attempts, and each needs a higher epoch.
+      // A rebuild can follow a failed resumption within the same second.
       const int64_t age_s = (now + kRecordLifetime - record->expiry) / 1s;
-      result.token.state.set_use_count(std::max<int64_t>(result.token.state.use_count(), age_s));
+      result.token.state.set_use_count(std::max<int64_t>(
+          result.token.state.use_count(), 2 * age_s + (result.join.reconnect() ? 0 : 1)));
       result.turn = repeat_turn_access(config, *record);
     } else if (!result.token.record.empty()) {
       result.token = livekit::remove_record(result.token);
