@@ -23,6 +23,8 @@ class Backend {
   virtual std::unique_ptr<Cluster> start_cluster(const ClusterLayout& layout,
                                                  const cluster::GeneratedCluster& cluster,
                                                  const NodeCpus& cpus) = 0;
+  // `origin` is the time 0 of the scenario's clock, and lies in the future.
+  virtual void set_origin(TimePoint /*origin*/) {}
   // Starts a host_stall, and returns without waiting for its end. Throws StepError.
   virtual void stall_host(const Fault& fault, const Cluster& cluster, LoadGenerator& generator,
                           const TrafficSampler& sampler) = 0;

@@ -297,6 +297,7 @@ void ScenarioRun::choose_origin() {
                                       get_machine_name(), to_seconds(warmup - lead_time))});
   }
   origin_ = platform_.read_clock() + lead_time;
+  backend_.set_origin(origin_);
   events_.set_origin(origin_);
   shared_events_.set_origin(origin_);
 }

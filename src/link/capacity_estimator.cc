@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "link/congestion_detector.h"
 #include "link/timing.h"
 
 namespace listcast::link {
@@ -11,8 +12,6 @@ namespace {
 
 // Fewer datagrams in an interval show no rate, and cause no queue.
 constexpr uint64_t kMinDatagramCount = 16;
-// Less loss than this is left to repair.
-constexpr double kToleratedLossRatio = 0.02;
 // Of a rising limit to the delivered rate. At 1.33 video returns too slowly after a congestion.
 constexpr double kMaxUntestedRatio = 1.5;
 // The limit ends this long after the last congestion. In full use it has then risen about 20-fold.

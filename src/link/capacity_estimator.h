@@ -12,9 +12,6 @@ namespace listcast::link {
 // A queue or loss that remains although this sender has slowed is not its own, and is ignored.
 class CapacityEstimator {
  public:
-  // Above the scheduling delays of two busy hosts, and below the queue of a shallow shaper.
-  static constexpr Duration kStandingQueueDelay = 20ms;
-
   struct Sample {
     // On the peer's clock.
     TimePoint time;

@@ -120,10 +120,16 @@ void Session::update_loss_report() {
   const bool is_useful = epoch_->does_peer_repair || liveness_.is_peer_active() ||
                          endpoint_->options_.reports_packet_results;
   const PathEstimator& estimator = epoch_->estimator;
-  loss_report_time_ = is_useful ? epoch_->arrivals.get_report_time(estimator.is_inbound_lossy(),
-                                                                   estimator.has_queue())
-                                : kNever;
-  has_unconfirmed_loss_ = epoch_->does_peer_repair && epoch_->arrivals.has_unconfirmed_loss();
+  // Between servers, each report beyond the regular feedback draws on the budget.
+  const bool has_budget =
+      !is_server_hop() ||
+      (!restricts_extra_traffic() && !estimator.has_queue() && get_budget().has_balance());
+  loss_report_time_ = is_useful
+                          ? epoch_->arrivals.get_report_time(estimator.is_inbound_lossy(),
+                                                             estimator.has_queue() || !has_budget)
+                          : kNever;
+  has_unconfirmed_loss_ =
+      epoch_->does_peer_repair && epoch_->arrivals.has_unconfirmed_loss() && has_budget;
 }
 
 void Session::update_timer(TimePoint now) {

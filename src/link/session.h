@@ -6,6 +6,7 @@
 #include "base/socket_address.h"
 #include "link/arrival_tracker.h"
 #include "link/capacity_estimator.h"
+#include "link/congestion_detector.h"
 #include "link/extra_traffic_budget.h"
 #include "link/feedback.h"
 #include "link/handshake.h"
@@ -133,6 +134,12 @@ class Session {
   SessionHealth get_health(TimePoint now) const;
   // Whether get_health's state is kSuspect. Cheap enough for each packet.
   bool is_suspect() const { return is_responsive() && liveness_.is_suspect(); }
+  // Whether the outbound path has a standing queue or heavy loss.
+  bool restricts_extra_traffic() const { return congestion_ != CongestionDetector::State::kClear; }
+  // See CongestionDetector::has_spare_capacity. Requires is_established.
+  bool has_spare_capacity(TimePoint now) const {
+    return epoch_->congestion.has_spare_capacity(now);
+  }
   // Whether either end sent media or called probe_peer() in the last second.
   bool is_active(TimePoint now) const { return liveness_.is_active(now); }
   // Whether either end sent media in the last second.
@@ -188,6 +195,7 @@ class Session {
     Reassembler reassembler;
     DatagramCipher receive_cipher;
     LossCounter loss_counter;
+    CongestionDetector congestion;
     // Of the datagram with the highest counter, or of the handshake before the first.
     TimePoint newest_arrival_time;
     // Null unless EndpointOptions::estimates_capacity.
@@ -252,6 +260,7 @@ class Session {
   bool handle_record_frame(TimePoint now, uint64_t frame_type, ByteView body);
   bool handle_feedback(TimePoint now, InboundDatagram& datagram, ByteView body);
   bool handle_acknowledgement(TimePoint now, const InboundDatagram& datagram, ByteView body);
+  void detect_congestion(TimePoint now);
   void estimate_capacity(TimePoint now, TimePoint peer_time, const FeedbackSample& sample);
   void handle_control(TimePoint now, const ControlFrame& frame);
   void challenge_path(TimePoint now, const SocketAddress& address);
@@ -272,6 +281,10 @@ class Session {
   Pacer& get_pacer() const;
   void charge_pacers(TimePoint now, size_t wire_size);
   ExtraTrafficBudget& get_budget() const;
+  size_t get_extra_cost(size_t size) const;
+  bool admit_extra_record(TimePoint now, size_t size, const SendOptions& options);
+  // Whether it connects two relays, or a gateway and a relay.
+  bool is_server_hop() const;
   bool is_window_open(TimePoint now) const;
   TimePoint get_flush_time() const;
   void schedule_flush(TimePoint now) { advance_timer(std::max(now, get_flush_time())); }
@@ -321,6 +334,8 @@ class Session {
   bool bypasses_shared_pacer_ = false;
   // Whether records without priority wait for an acknowledgement.
   bool is_window_closed_ = false;
+  // A copy from the epoch.
+  CongestionDetector::State congestion_ = CongestionDetector::State::kClear;
   // The lower of both ends' limits.
   uint32_t max_record_size_ = 0;
   // What the handler knows.

@@ -83,6 +83,7 @@ void Session::begin_epoch(const HandshakeResult& result) {
   const EndpointOptions& options = endpoint_->options_;
   take_log_records();
   is_shared_ = permits_sharing_ && result.peer_parameters.is_shared;
+  congestion_ = CongestionDetector::State::kClear;
   const bool reports_results = options.reports_packet_results && !is_shared_;
   // One gap per datagram of a full queue.
   const size_t max_gap_count = options.max_queue_size / PathMtu::kBaseMtu;

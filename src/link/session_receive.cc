@@ -147,12 +147,22 @@ bool Session::handle_feedback(TimePoint now, InboundDatagram& datagram, ByteView
   }
   datagram.due_send_time = datagram.arrival_time - sample.rtt.value_or(statistics_.smoothed_rtt);
   if (sample.rtt) liveness_.handle_echo(sample.outbound_send_time);
+  if (sample.rtt && is_server_hop()) detect_congestion(now);
   if (epoch_->capacity) estimate_capacity(now, datagram.peer_time, sample);
   liveness_.handle_feedback(now, frame->flags);
 
   report_health_change(now);
   if (is_established()) endpoint_->handler_.handle_feedback(now, *this, sample);
   return true;
+}
+
+void Session::detect_congestion(TimePoint now) {
+  const PathEstimator& estimator = epoch_->estimator;
+  // One late datagram is no standing queue.
+  const Duration queue_delay = std::min(statistics_.outbound_queue_delay,
+                                        statistics_.smoothed_rtt - estimator.get_min_rtt());
+  epoch_->congestion.add_sample(now, queue_delay, statistics_.smoothed_rtt, statistics_.outbound);
+  congestion_ = epoch_->congestion.get_state();
 }
 
 void Session::estimate_capacity(TimePoint now, TimePoint peer_time, const FeedbackSample& sample) {

@@ -23,10 +23,8 @@ bool Session::send_record(TimePoint now, uint8_t type, ByteView header, const Pa
     ++statistics_.dropped_record_count;
     return false;
   }
-  if (options.is_extra && (get_pacer().get_mean_allowance(now) < static_cast<double>(size) ||
-                           !get_budget().try_charge(size, options.is_priority))) {
+  if ((options.is_extra || options.is_optional) && !admit_extra_record(now, size, options))
     return false;
-  }
   if (is_latest_value) {
     queue_.remove_latest_value(type);
     epoch_->repair_buffer.remove_latest_value(type);
@@ -34,8 +32,12 @@ bool Session::send_record(TimePoint now, uint8_t type, ByteView header, const Pa
   if (options.reliability != Reliability::kUnreliable) liveness_.request_acknowledgement();
   const TimePoint previous_deadline =
       options.is_priority ? queue_.get_priority_deadline() : queue_.get_bulk_deadline();
+  // Audio that shares datagrams needs up to a third fewer bytes.
+  SendOptions queued_options = options;
+  if (congestion_ == CongestionDetector::State::kCongested && options.is_priority)
+    queued_options.deadline = std::max(options.deadline, now + kDefaultBurstDuration);
   queue_.push_record(now, type, header.empty() ? payload : Payload(header, payload.get_bytes()),
-                     options);
+                     queued_options);
   if (options.is_media) {
     note_media(now);
     if (PathMtu::gains_from_search(options.is_priority, size)) request_mtu_search(now);
@@ -44,6 +46,28 @@ bool Session::send_record(TimePoint now, uint8_t type, ByteView header, const Pa
   }
   if (std::max(now, options.deadline) < previous_deadline) schedule_flush(now);
   return true;
+}
+
+bool Session::is_server_hop() const {
+  return endpoint_->options_.estimates_capacity || is_shared_;
+}
+
+size_t Session::get_extra_cost(size_t size) const {
+  return ExtraTrafficBudget::get_cost(size, restricts_extra_traffic());
+}
+
+// Optional records leave the overdraft of priority records to repairs, which help sooner.
+bool Session::admit_extra_record(TimePoint now, size_t size, const SendOptions& options) {
+  if (options.is_extra) {
+    return get_pacer().get_mean_allowance(now) >= static_cast<double>(size) &&
+           get_budget().try_charge(get_extra_cost(size), options.is_priority);
+  }
+  // A home link's loss is often random, and its copies are then of most use.
+  if (!is_server_hop()) return true;
+  const bool is_clean = !restricts_extra_traffic() &&
+                        epoch_->estimator.get_outbound_loss_ratio() < kToleratedLossRatio &&
+                        (epoch_->capacity || get_health_state() == HealthState::kResponsive);
+  return is_clean || get_budget().try_charge(get_extra_cost(size), /*is_priority=*/false);
 }
 
 void Session::note_media(TimePoint now) {
@@ -162,8 +186,10 @@ void Session::flush(TimePoint now, std::vector<Fragment>& expired) {
   const bool has_records = now >= std::min(queue_.get_priority_deadline(), log_deadline_) ||
                            (is_due && may_send_bulk && has_due_bulk());
   // A loss report is repeated with all records until the peer has acted on it.
-  const bool has_feedback = liveness_.is_feedback_due(now, statistics_.smoothed_rtt, has_records) ||
-                            now >= loss_report_time_ || (has_records && has_unconfirmed_loss_);
+  const bool is_feedback_due =
+      liveness_.is_feedback_due(now, statistics_.smoothed_rtt, has_records);
+  const bool has_feedback =
+      is_feedback_due || now >= loss_report_time_ || (has_records && has_unconfirmed_loss_);
   if (is_window_closed_ && awaits_pacing_turn_)
     endpoint_->end_pacing_turn(now, *this, /*is_waiting=*/false);
   if (!is_due && !has_feedback) return;
@@ -177,6 +203,8 @@ void Session::flush(TimePoint now, std::vector<Fragment>& expired) {
 
   Packetizer& packetizer = begin_batch(now, peer_address_);
   if (has_feedback) add_feedback(now, packetizer);
+  if (has_feedback && !is_feedback_due && is_server_hop())
+    get_budget().try_charge(packetizer.get_wire_size(), /*is_priority=*/false);
   const uint64_t previous_flush_counter =
       std::exchange(epoch_->flush_counter, epoch_->send.next_counter);
   if (may_send_bulk && sends_redundancy(now))
@@ -248,6 +276,7 @@ bool Session::sends_redundancy(TimePoint now) const {
   constexpr Duration kMinMeanRepairDelay = 500us;
   return estimator.get_random_loss_ratio() * statistics_.smoothed_rtt >= kMinMeanRepairDelay &&
          !estimator.is_outbound_loss_severe() && repairs_bulk(now) &&
+         (!is_server_hop() || (has_spare_capacity(now) && has_recent_media(now))) &&
          statistics_.smoothed_rtt - estimator.get_min_rtt() < kMaxFeedbackInterval;
 }
 
@@ -292,7 +321,7 @@ void Session::repair_lost_fragments(TimePoint now, std::vector<Fragment>& expire
       // It travels with the retries of a failed session, and adds none.
       if (!is_responsive()) deadline = kNever;
     } else if ((!fragment.is_priority && !repairs_bulk(now)) || now >= fragment.expiry_time ||
-               !get_budget().try_charge(fragment.size, fragment.is_priority)) {
+               !get_budget().try_charge(get_extra_cost(fragment.size), fragment.is_priority)) {
       expired.push_back(std::move(fragment));
       continue;
     }

@@ -59,6 +59,9 @@ struct SendOptions {
   // The record is a duplicate or a replay. It is refused if the budget for extra traffic is used
   // up.
   bool is_extra = false;
+  // The same, but only while the path has a queue or loss, or is overdue. So a session without
+  // a balance, like an idle one, takes the copies of a failover at once.
+  bool is_optional = false;
 };
 
 // What happened to one datagram. The peer's clock has an unknown offset from ours, which is

@@ -273,7 +273,7 @@ void RelayCore::send_branch(TimePoint now, const PacketRun& run, const Branch& b
   size_t sent_count = 0;
   for (const Packet& packet : run.packets) {
     PacketRun::apply_packet(packet, header);
-    if (send_transit_record(now, run, branch.next_hop, header, packet.get_payload())) ++sent_count;
+    if (send_transit_record(now, run, branch, header, packet.get_payload())) ++sent_count;
   }
   telemetry_.count_sent(branch.is_duplicate ? nullptr : stream, Hop::for_relay(branch.next_hop),
                         sent_count);
@@ -292,18 +292,21 @@ void RelayCore::forward_probe(TimePoint now, const PacketRun& run) {
   }
   for (const Branch& branch : split.get_branches()) {
     if (!can_forward(run.from, header, branch)) continue;
-    send_transit_record(now, run, branch.next_hop, make_branch_header(now, run, branch),
+    send_transit_record(now, run, branch, make_branch_header(now, run, branch),
                         telemetry_.extend_probe(*probe, branch.next_hop));
   }
 }
 
-bool RelayCore::send_transit_record(TimePoint now, const PacketRun& run, RelayId neighbor,
+bool RelayCore::send_transit_record(TimePoint now, const PacketRun& run, const Branch& branch,
                                     const wire::MediaHeader& header, ByteView payload) {
+  link::SendOptions options =
+      make_send_options(header.media_class, run.is_drop_notice, run.arrival_time, now);
+  options.is_optional = branch.is_duplicate || header.is_resent;
   wire::MediaHeaderBuffer buffer;
   return neighbors_.send_record(
-      now, neighbor, wire::kTransitMediaRecord,
+      now, branch.next_hop, wire::kTransitMediaRecord,
       Payload(wire::encode_media_header(wire::kTransitMediaRecord, header, buffer), payload),
-      make_send_options(header.media_class, run.is_drop_notice, run.arrival_time, now));
+      options);
 }
 
 void RelayCore::reroute_waiting_video(TimePoint now, RelayId neighbor) {

@@ -24,9 +24,6 @@ constexpr Duration kLossProbeInterval = 40ms;
 // Below what the probes alone cause beside a link's audio, if all large datagrams are lost.
 constexpr double kMinProbedLossRatio = 0.02;
 
-// 2 Mbit/s
-constexpr uint64_t kLightLinkSampleSize = 250'000 * telemetry::kSampleInterval / 1s;
-
 Duration get_idle_interval(const RouteTable& routes) {
   return std::clamp<Duration>(1000ms * routes.get_links().size() / kKeepalivesPerSecond,
                               kMinIdleInterval, kMaxIdleInterval);
@@ -70,6 +67,7 @@ void LinkMonitor::handle_established(TimePoint now, link::Session& session) {
   set_idle_interval(now, session, peer.idle_interval);
   LinkState& link = routes_.modify_link(neighbor);
   link.advertised_relays.clear();
+  link.congested_relays.clear();
   link.is_suspect = link.is_slow = false;
   link.rtt = session.get_statistics().smoothed_rtt;
   set_responsive(now, neighbor, true);
@@ -90,6 +88,16 @@ SocketAddress LinkMonitor::get_peer_address(RelayId neighbor) const {
   return config_.topology->find_relay(neighbor)->peer_address.advertised;
 }
 
+// The links to one site probably share their bottleneck, and an idle one does not notice it.
+bool LinkMonitor::has_spare_capacity(TimePoint now, RelayId neighbor) const {
+  const topology::Topology& topology = *config_.topology;
+  return std::ranges::all_of(routes_.get_links(), [&](const LinkState& link) {
+    return !link.is_responsive ||
+           topology.find_site(link.neighbor) != topology.find_site(neighbor) ||
+           find_session(link.neighbor)->has_spare_capacity(now);
+  });
+}
+
 // Keepalives are too few and too small to show whether an avoided link still loses datagrams, and
 // so is the audio of a link whose video is shed after loss. These probes have no deadline, so a
 // relay without media sends few.
@@ -103,7 +111,7 @@ void LinkMonitor::send_loss_probe(TimePoint now) {
     link::Session& session = get_session(link.neighbor);
     const bool is_losing_media = session.carries_media(now) &&
                                  session.get_health(now).outbound_loss_ratio > kMinProbedLossRatio;
-    if (!link.is_lossy && !is_losing_media) continue;
+    if ((!link.is_lossy && !is_losing_media) || !has_spare_capacity(now, link.neighbor)) continue;
     session.send_padding(now);
     return session.send_feedback(now);
   }
@@ -115,13 +123,11 @@ void LinkMonitor::sample_link(TimePoint now, const LinkState& link,
   // By then every neighbor of a dead relay has noticed, even over an idle link, and said so.
   const Duration settle_time = 2 * get_idle_interval(routes_) + 2s;
   Peer& peer = peers_[to_integer(link.neighbor)];
-  peer.can_congest_detour =
-      statistics.sent_bytes >
-      std::exchange(peer.sampled_sent_bytes, statistics.sent_bytes) + kLightLinkSampleSize;
   telemetry_.sample_link(now, telemetry::Hop::for_relay(link.neighbor), statistics,
                          link.is_responsive, get_peer_address(link.neighbor), /*is_idle=*/false,
                          get_peer_deadline(peer.session));
   send_outage_notice(now, link);
+  update_congestion(now, link.neighbor);
   if (link.is_held_down && now >= peer.failure_time + kHoldDownDuration) {
     routes_.modify_link(link.neighbor).is_held_down = false;
   }

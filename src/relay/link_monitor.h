@@ -88,9 +88,8 @@ class LinkMonitor {
     // The round trip has stayed near this value, without loss, since this time.
     Duration steady_rtt{};
     TimePoint steady_rtt_time;
-    uint64_t sampled_sent_bytes = 0;
-    // Whether this relay sent more than about one video stream in the last sample interval.
-    bool can_congest_detour = false;
+    // Of LinkState::is_congested.
+    TimePoint congestion_end;
     std::array<TimePoint, 2> echo_times;  // The older one first.
     TimePoint media_receive_time = TimePoint::min();
     TimePoint suspicion_end;
@@ -105,10 +104,12 @@ class LinkMonitor {
 
   // The link to `neighbor` is responsive.
   link::Session& get_session(RelayId neighbor) { return *find_session(neighbor); }
+  bool has_spare_capacity(TimePoint now, RelayId neighbor) const;
 
   // link_monitor_routing.cc
   void update_slowness(TimePoint now, const link::Session& session,
                        const link::FeedbackSample& sample);
+  void update_congestion(TimePoint now, RelayId neighbor);
   void verify_links(TimePoint now, RelayId failed_neighbor, bool is_outbound_failure);
   void update_isolation(TimePoint now);
   void set_responsive(TimePoint now, RelayId neighbor, bool is_responsive);

@@ -25,6 +25,8 @@ constexpr Duration kSlowQueueDelay = 60ms;
 constexpr Duration kMaxSteadyRttChange = 10ms;
 constexpr double kMaxSteadyLossRatio = 0.01;
 constexpr Duration kMinSteadyDuration = 700ms;
+// Outlasts the avoidance of a lossy link, whose traffic would otherwise try a full detour again.
+constexpr Duration kCongestionDuration = 60s;
 
 }  // namespace
 
@@ -35,7 +37,7 @@ bool LinkMonitor::has_suspect_silence(TimePoint now, const link::Session& sessio
   const LinkState* link = routes_.find_link(get_neighbor(session));
   const link::SessionHealth health = session.get_health(now);
   return health.smoothed_rtt - health.min_rtt <= kSlowQueueDelay ||
-         !peers_[session.get_tag()].can_congest_detour || (link != nullptr && link->is_slow);
+         (link != nullptr && link->is_slow);
 }
 
 // A slow neighbor or a longer path is bypassed. A link's own queue is not: pacing drains it, and
@@ -53,12 +55,24 @@ void LinkMonitor::update_slowness(TimePoint now, const link::Session& session,
     peer.steady_rtt = rtt;
     peer.steady_rtt_time = now;
   }
+  const bool is_steady = now >= peer.steady_rtt_time + kMinSteadyDuration;
+  // A steady delay without loss is a longer path.
+  if (session.restricts_extra_traffic() && !sample.is_peer_backlogged) {
+    peer.congestion_end = is_steady ? now : now + kCongestionDuration;
+    update_congestion(now, get_neighbor(session));
+  }
   const bool is_slow = was_slow ? queue_delay > kSlowQueueDelay / 2
                                 : queue_delay > kSlowQueueDelay && session.carries_media(now) &&
-                                      (sample.is_peer_backlogged || !peer.can_congest_detour ||
-                                       now >= peer.steady_rtt_time + kMinSteadyDuration);
+                                      (sample.is_peer_backlogged || is_steady);
   if (is_slow == was_slow) return;
   routes_.modify_link(get_neighbor(session)).is_slow = is_slow;
+  handle_link_change(now);
+}
+
+void LinkMonitor::update_congestion(TimePoint now, RelayId neighbor) {
+  const bool is_congested = now < peers_[to_integer(neighbor)].congestion_end;
+  if (is_congested == routes_.find_link(neighbor)->is_congested) return;
+  routes_.modify_link(neighbor).is_congested = is_congested;
   handle_link_change(now);
 }
 
@@ -157,6 +171,10 @@ void LinkMonitor::handle_advertisement(TimePoint now, RelayId neighbor,
   if (routes_.find_link(neighbor)->advertised_relays != advertisement.neighbors) {
     routes_.modify_link(neighbor).advertised_relays = std::move(advertisement.neighbors);
   }
+  std::ranges::sort(advertisement.congested_neighbors);
+  if (routes_.find_link(neighbor)->congested_relays != advertisement.congested_neighbors) {
+    routes_.modify_link(neighbor).congested_relays = std::move(advertisement.congested_neighbors);
+  }
   if (advertisement.suspects.empty() || advertisement.suspects.size() > kMaxSuspectCount) return;
 
   // The neighbor may detour through this relay now, so find out whether our own links work. A
@@ -209,6 +227,7 @@ void LinkMonitor::send_advertisement(TimePoint now, link::Session& session) {
   for (const LinkState& link : routes_.get_links()) {
     if (link.is_responsive && !link.is_lossy && !link.is_slow && !is_draining_) {
       advertisement.neighbors.push_back(link.neighbor);
+      if (link.is_congested) advertisement.congested_neighbors.push_back(link.neighbor);
     } else if (!link.is_responsive && now < peers_[to_integer(link.neighbor)].suspicion_end) {
       advertisement.suspects.push_back(link.neighbor);
     }

@@ -118,7 +118,7 @@ class RelayCore final : private MediaHandler {
                    telemetry::StreamCounters* stream);
   // Splits the lists of the runs that wait for the link to `neighbor` again.
   void reroute_waiting_video(TimePoint now, RelayId neighbor);
-  bool send_transit_record(TimePoint now, const PacketRun& run, RelayId neighbor,
+  bool send_transit_record(TimePoint now, const PacketRun& run, const Branch& branch,
                            const wire::MediaHeader& header, ByteView payload);
 
   // shedding.cc

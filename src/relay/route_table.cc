@@ -92,12 +92,13 @@ Route RouteTable::compute_route(RelayId destination) const {
   const LinkState* direct = find_link(destination);
   const bool has_direct_link = direct != nullptr && direct->is_responsive;
   if (has_direct_link && !direct->is_held_down) {
-    const RelayId clean_detour =
-        !direct->is_lossy && !direct->is_slow
-            ? kNoRelay
-            : select_detour(destination, [&](const LinkState& link) {
-                return !link.is_lossy && !link.is_degraded() && advertises_destination(link);
-              });
+    const RelayId clean_detour = !direct->is_lossy && !direct->is_slow
+                                     ? kNoRelay
+                                     : select_detour(destination, [&](const LinkState& link) {
+                                         return !link.is_lossy && !link.is_degraded() &&
+                                                advertises_destination(link) &&
+                                                !link.is_congested_toward(destination);
+                                       });
     return {clean_detour != kNoRelay ? clean_detour : destination, true};
   }
   if (const RelayId detour = select_detour(destination, advertises_destination);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <vector>
 
@@ -30,6 +31,8 @@ struct LinkState {
   bool is_suspect = false;
   // The round-trip time stands far above its minimum.
   bool is_slow = false;
+  // The link has recently had a queue or heavy loss, so it has no room for another link's traffic.
+  bool is_congested = false;
   // The link failed so recently that other relays may still advertise a dead neighbor.
   bool has_just_failed = false;
   // The link failed so recently that it would overtake the first packets on the detour.
@@ -43,8 +46,13 @@ struct LinkState {
   Duration rtt{};
   // The neighbor's own usable links, ascending.
   std::vector<RelayId> advertised_relays;
+  // Those of them that are congested, ascending.
+  std::vector<RelayId> congested_relays;
 
   bool is_degraded() const { return is_suspect || is_slow; }
+  bool is_congested_toward(RelayId destination) const {
+    return is_congested || std::ranges::binary_search(congested_relays, destination);
+  }
 };
 
 // Next hops per destination relay, from this relay's links and its neighbors' direct links. Its

@@ -1,6 +1,6 @@
 #include "telemetry/link_avoidance.h"
 
-#include "link/capacity_estimator.h"
+#include "link/congestion_detector.h"
 
 namespace listcast::telemetry {
 namespace {
@@ -29,7 +29,7 @@ bool is_continuously_lossy(TimePoint now, const LossWindow& outbound) {
 }  // namespace
 
 void LinkAvoidance::add_queue_delay(TimePoint now, Duration queue_delay) {
-  if (queue_delay > link::CapacityEstimator::kStandingQueueDelay) queue_time_ = now;
+  if (queue_delay > link::kStandingQueueDelay) queue_time_ = now;
 }
 
 bool LinkAvoidance::is_persistently_lossy(TimePoint now, const LossWindow& outbound,

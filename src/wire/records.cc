@@ -253,14 +253,19 @@ std::optional<Placement> parse_placement(ByteView record) {
 }
 
 Bytes encode_route_advertisement(const RouteAdvertisement& advertisement) {
-  const size_t count = advertisement.neighbors.size() + advertisement.suspects.size();
-  Bytes bytes(sizeof(uint32_t) + 3 * sizeof(uint16_t) + count * sizeof(RelayId));
+  const size_t count = advertisement.neighbors.size() + advertisement.suspects.size() +
+                       advertisement.congested_neighbors.size();
+  Bytes bytes(sizeof(uint32_t) + 4 * sizeof(uint16_t) + sizeof(uint8_t) + count * sizeof(RelayId));
   ByteWriter writer(bytes);
   writer.write(advertisement.version);
   write_list(writer, advertisement.neighbors);
   write_list(writer, advertisement.suspects);
   writer.write(advertisement.idle_interval_ms);
-  if (advertisement.is_draining) bytes.push_back(kDrainingFlag);
+  const std::vector<RelayId>& congested = advertisement.congested_neighbors;
+  if (advertisement.is_draining || !congested.empty())
+    writer.write<uint8_t>(advertisement.is_draining ? kDrainingFlag : 0);
+  if (!congested.empty()) write_list(writer, congested);
+  bytes.resize(writer.get_written().size());
   return bytes;
 }
 
@@ -274,6 +279,8 @@ std::optional<RouteAdvertisement> parse_route_advertisement(ByteView record) {
   if (!reader.is_valid()) return {};
   advertisement.is_draining =
       reader.get_remaining_size() > 0 && (reader.read<uint8_t>() & kDrainingFlag) != 0;
+  if (reader.get_remaining_size() > 0 && !read_list(reader, advertisement.congested_neighbors))
+    return {};
   return advertisement;
 }
 

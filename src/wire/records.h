@@ -257,6 +257,8 @@ struct RouteAdvertisement {
   // The longest keepalive interval that the sender accepts on this link.
   uint16_t idle_interval_ms = 1000;
   bool is_draining = false;
+  // Those of `neighbors` whose links are detours only for a link that has failed.
+  std::vector<RelayId> congested_neighbors;
 };
 
 Bytes encode_route_advertisement(const RouteAdvertisement& advertisement);

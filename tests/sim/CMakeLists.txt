@@ -41,9 +41,13 @@ add_test(NAME sim.seed_13021892 COMMAND listcast-sim --seed 13021892)
 add_test(NAME sim.seed_40003942 COMMAND listcast-sim --seed 40003942)
 # A join has no answer for longer than its call's history.
 add_test(NAME sim.seed_40093414 COMMAND listcast-sim --seed 40093414)
+# Extra traffic or loss outlasted a disturbance.
+foreach(seed 13007342 40045141 22002537)
+  add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})
+endforeach()
 # Known issues (docs/known-issues.md).
-set(failing_seeds 16009302 12002604 13007342 40045141 22002537 60016166 60003282)
-set(failed_promises C5 C5 Q5 Q5 Q5 P5 site)
+set(failing_seeds 16009302 12002604 71001157 60016166 60003282)
+set(failed_promises C5 C5 Q5 P5 site)
 foreach(seed promise IN ZIP_LISTS failing_seeds failed_promises)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed} --expect-failure ${promise})
 endforeach()

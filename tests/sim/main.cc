@@ -200,6 +200,11 @@ int main(int argc, char** argv) {
   app.add_option("--relay-speed", scenario.relay_speed, "Multiply the CPU capacity of every relay")
       ->check(CLI::Range(0.001, 1000.0))
       ->needs(file);
+  app.add_option("--network-rate", scenario.network_rates,
+                 "SECONDS MULTIPLE: from then on, all datagrams share a FIFO with this multiple of "
+                 "their rate before the first such time")
+      ->check(CLI::PositiveNumber)
+      ->needs(file);
   app.add_flag("--two-path-audio", scenario.duplicates_audio, "Always send audio on two paths")
       ->needs(file);
   CLI11_PARSE(app, argc, argv);

@@ -78,7 +78,7 @@ class ControlChannel {
 
   // Members' states depend on each other, as forwarders on offers, and can oscillate.
   TokenBucket change_limit_{/*tokens_per_second=*/5, /*capacity=*/10};
-  TokenBucket failover_limit_{/*tokens_per_second=*/2, /*capacity=*/3};
+  TokenBucket failover_limit_{/*tokens_per_second=*/0.5, /*capacity=*/3};
   std::string state_;
   uint64_t state_version_ = 0;
   uint64_t acknowledged_version_ = 0;

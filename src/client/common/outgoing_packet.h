@@ -14,7 +14,8 @@ struct OutgoingPacket {
   Payload payload;
   uint64_t sequence = 0;
   PacketFlags flags;
-  // It has been sent before, so each copy counts against the budget for extra traffic.
+  // It has been sent before, or asks for such a packet, so each copy counts against the budget for
+  // extra traffic.
   bool is_resent = false;
 };
 

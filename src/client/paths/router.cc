@@ -5,11 +5,13 @@
 namespace listcast::client {
 namespace {
 
+// How a record draws on the budget for extra traffic (see link::SendOptions).
+enum class Charge : uint8_t { kNone, kOptional, kExtra };
+
 // `encoding` is the wire record type whose header format `type` uses.
 void send_media_record(TimePoint now, link::Session* session, uint8_t type, uint8_t encoding,
-                       const wire::MediaHeader& header, const Payload& payload,
-                       bool is_extra = false, TimePoint deadline = {},
-                       bool activates_session = false) {
+                       const wire::MediaHeader& header, const Payload& payload, Charge charge,
+                       TimePoint deadline = {}, bool activates_session = false) {
   if (session == nullptr) return;
   if (session->is_shared()) type = encoding = wire::kSharedMediaRecord;
   wire::MediaHeaderBuffer buffer;
@@ -22,7 +24,8 @@ void send_media_record(TimePoint now, link::Session* session, uint8_t type, uint
            header.is_probe ? link::Reliability::kUnreliable : link::Reliability::kRetransmit,
        .expiry_time =
            header.media_class == wire::MediaClass::kVideo ? kNever : now + kMaxRepairDuration,
-       .is_extra = is_extra});
+       .is_extra = charge == Charge::kExtra,
+       .is_optional = charge == Charge::kOptional});
 }
 
 bool is_overdue(const link::Session& session) {
@@ -203,8 +206,12 @@ void Router::send_packet(TimePoint now, const OutgoingPacket& packet) const {
 void Router::send_remote_packet(TimePoint now, const OutgoingPacket& packet,
                                 wire::MediaHeader& header) const {
   const auto [relayed, forwarded, direct] = split_receivers(packet);
+  const auto get_charge = [&](bool is_duplicate) {
+    if (packet.is_resent && packet.track != kRepairTrack) return Charge::kExtra;
+    return is_duplicate || packet.is_resent ? Charge::kOptional : Charge::kNone;
+  };
   const auto send_with_list = [&](link::Session* session, uint8_t type, PeerMask receivers,
-                                  const Ingress& ingress) {
+                                  const Ingress& ingress, bool is_duplicate = false) {
     header.receivers.clear();
     for_each_slot(receivers,
                   [&](size_t slot) { header.receivers.push_back(ingress.list_entries[slot]); });
@@ -212,7 +219,7 @@ void Router::send_remote_packet(TimePoint now, const OutgoingPacket& packet,
                       type == kForwardingRequestRecord
                           ? signer_.sign_payload(header, packet.payload.get_bytes())
                           : packet.payload,
-                      packet.is_resent);
+                      get_charge(is_duplicate));
   };
   if (relayed != 0) {
     link::Session* session = find_session(main_ingress_);
@@ -221,13 +228,16 @@ void Router::send_remote_packet(TimePoint now, const OutgoingPacket& packet,
             ? find_session(duplicate_ingress_)
             : nullptr;
     // If an overdue relay is alive, its session repairs the original.
-    if (packet.is_resent && session && duplicate_session &&
+    if (get_charge(false) == Charge::kExtra && session && duplicate_session &&
         is_overdue(*session) != is_overdue(*duplicate_session)) {
       (is_overdue(*session) ? session : duplicate_session) = nullptr;
     }
     if (session) send_with_list(session, wire::kUplinkMediaRecord, relayed, main_ingress_);
-    if (duplicate_session)
-      send_with_list(duplicate_session, wire::kUplinkMediaRecord, relayed, duplicate_ingress_);
+    if (duplicate_session) {
+      // A common relay is the only path to some members.
+      send_with_list(duplicate_session, wire::kUplinkMediaRecord, relayed, duplicate_ingress_,
+                     !duplicates_video_ && !attachments_.always_duplicates_audio());
+    }
   }
   // The forwarder may have left since update_routes.
   if (const Peer* forwarder = forwarded != 0 ? peers_.find_peer(forwarder_) : nullptr) {
@@ -236,7 +246,8 @@ void Router::send_remote_packet(TimePoint now, const OutgoingPacket& packet,
   }
   for_each_slot(direct, [&](size_t slot) {
     send_media_record(now, peers_.get_peer(slot).find_direct_session(), kDirectMediaRecord,
-                      wire::kDownlinkMediaRecord, header, packet.payload, packet.is_resent);
+                      wire::kDownlinkMediaRecord, header, packet.payload,
+                      get_charge((duplicated_peers_ & to_bit(slot)) != 0));
   });
 }
 
@@ -248,7 +259,7 @@ void Router::send_to_relay(TimePoint now, RelayId relay, const OutgoingPacket& p
                            .sequence = packet.sequence};
   header.receivers.push_back(receiver);
   send_media_record(now, find_session({relay}), wire::kUplinkMediaRecord, wire::kUplinkMediaRecord,
-                    header, packet.payload);
+                    header, packet.payload, Charge::kNone);
 }
 
 void Router::send_data_frame(TimePoint now, const Peer& peer, ByteView message) const {
@@ -258,7 +269,7 @@ void Router::send_data_frame(TimePoint now, const Peer& peer, ByteView message) 
       .media_class = wire::MediaClass::kControl, .track = kControlTrack, .sender = member_.id};
   header.receivers.push_back(make_list_entry(now, peer.member));
   send_media_record(now, find_session(main_ingress_), wire::kUplinkMediaRecord,
-                    wire::kUplinkMediaRecord, header, Payload(message), /*is_extra=*/false,
+                    wire::kUplinkMediaRecord, header, Payload(message), Charge::kNone,
                     /*deadline=*/{}, /*activates_session=*/true);
 }
 
@@ -268,12 +279,16 @@ void Router::send_control(TimePoint now, const membership::Member& receiver,
   const Payload payload(message);
   wire::MediaHeader header{
       .media_class = wire::MediaClass::kControl, .track = kControlTrack, .sender = member_.id};
-  if (const Peer* peer = peers_.find_peer(receiver.id); peer && peer->local_member)
+  const Peer* peer = peers_.find_peer(receiver.id);
+  if (peer && peer->local_member)
     return peer->local_member->receive_local_record(now, {header, payload.get_bytes()}, payload);
+  const bool is_relayed = peer && peer->route == Route::kRelay && attachments_.has_relay();
   send_media_record(now, direct_session, kDirectMediaRecord, wire::kDownlinkMediaRecord, header,
-                    payload);
+                    payload, is_relayed ? Charge::kOptional : Charge::kNone);
   if (!attachments_.has_relay()) return;
 
+  // Only the first copy is free of charge.
+  Charge charge = Charge::kNone;
   const auto send_through = [&](const Ingress& ingress, const wire::Receiver& entry) {
     if (entry.primary == kNoRelay) return;
     header.receivers.clear();
@@ -283,7 +298,7 @@ void Router::send_control(TimePoint now, const membership::Member& receiver,
     const bool can_wait =
         !is_for_all_locators && session != nullptr && session->has_recent_media(now);
     send_media_record(now, session, wire::kUplinkMediaRecord, wire::kUplinkMediaRecord, header,
-                      payload, /*is_extra=*/false,
+                      payload, std::exchange(charge, Charge::kOptional),
                       can_wait ? now + kTiming.answer_margin / 2 : TimePoint{});
   };
   // A list cannot name a member twice, so each locator needs a record of its own.

@@ -217,7 +217,10 @@ void MediaReceiver::handle_timeout(TimePoint now, TimePoint pending_repair_time)
       if (request.kind == RepairMessage::Kind::kKeyframeRequest &&
           (peer.declined_tracks & to_bit(request.track_id)) != 0)
         continue;
-      router_.send_packet(now, make_repair_packet(peer, request));
+      OutgoingPacket packet = make_repair_packet(peer, request);
+      // A congested hop charges a packet request like the copies that it asks for.
+      packet.is_resent = request.kind == RepairMessage::Kind::kPacketRequest;
+      router_.send_packet(now, packet);
     }
   }
 }

@@ -69,6 +69,18 @@ add_test(NAME scenario.relays.all-throttled.narrow-downlinks COMMAND listcast-si
   --scenario ${CMAKE_CURRENT_BINARY_DIR}/narrow-downlinks.json)
 set_tests_properties(scenario.relays.all-throttled.narrow-downlinks PROPERTIES LABELS scenario
   PASS_REGULAR_EXPRESSION "\"valid\":true,\"checks\":.{[^}]*\"pass\"},{[^}]*\"status\":\"fail\"")
+# A known issue (docs/known-issues.md): after a stall of 1 s, the check of the delivery must fail, and only Q5.
+set(stall_file ${PROJECT_SOURCE_DIR}/scenarios/stability/link-stall.json)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${stall_file})
+file(READ ${stall_file} scenario_text)
+string(REPLACE "\"at_s\": 5.4" "\"at_s\": 6" scenario_text "${scenario_text}")
+string(REPLACE "[7.4, 20]" "[8, 15]" scenario_text "${scenario_text}")
+file(CONFIGURE OUTPUT long-link-stall.json CONTENT "@scenario_text@" @ONLY)
+add_test(NAME scenario.stability.link-stall.one-second COMMAND listcast-sim
+  --scenario ${CMAKE_CURRENT_BINARY_DIR}/long-link-stall.json)
+set_tests_properties(scenario.stability.link-stall.one-second PROPERTIES LABELS scenario
+  PASS_REGULAR_EXPRESSION "fail +Q5 +delivery_ratio"
+  FAIL_REGULAR_EXPRESSION "fail +P[0-9]|\"valid\":false")
 listcast_add_scenario_test(attribution/hidden-loss)
 listcast_add_scenario_test(attribution/small-losses)
 listcast_add_scenario_test(attribution/many-faults)
@@ -88,6 +100,21 @@ listcast_add_scenario_test(attribution/relay-faults --call-count 12 EXCLUDE C4)
 listcast_add_scenario_test(stability/relay-link-lossy EXCLUDE C4)
 listcast_add_scenario_test(stability/relay-link-50)
 listcast_add_scenario_test(stability/relay-link-95)
+add_test(NAME scenario.stability.site-links-85 COMMAND listcast-sim
+  --scenario ${PROJECT_SOURCE_DIR}/scenarios/stability/site-links-85.json)
+# The network has `multiple` times the rate that the calls need, apart from a dip of 5 s.
+function(listcast_add_network_dip_test name multiple)
+  add_test(NAME ${name} COMMAND listcast-sim
+    --scenario ${PROJECT_SOURCE_DIR}/scenarios/stability/network-dip.json
+    --network-rate 4 ${multiple} --network-rate 8 0.3 --network-rate 13 ${multiple})
+  set_tests_properties(${name} PROPERTIES LABELS scenario)
+endfunction()
+listcast_add_network_dip_test(scenario.stability.network-dip 1.75)
+# A known issue (docs/known-issues.md): at 85% load, the second check must fail, and no other one.
+listcast_add_network_dip_test(scenario.stability.network-dip.85-percent 1.176)
+set_tests_properties(scenario.stability.site-links-85 PROPERTIES LABELS scenario)
+set_tests_properties(scenario.stability.network-dip.85-percent PROPERTIES PASS_REGULAR_EXPRESSION
+  "\"valid\":true,\"checks\":.{[^}]*\"pass\"},{[^}]*\"status\":\"fail\"}(,{[^}]*\"pass\"})+]")
 # The file checks C5 during its fallback. Before it, senders probe their uplinks' rates.
 listcast_add_scenario_test(independent/degraded-relays EXCLUDE "C5 offered")
 foreach(seed 3105 3219 3276 7305 7312 7317 7329 7338)

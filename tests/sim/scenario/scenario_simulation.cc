@@ -18,8 +18,9 @@ constexpr double kInitialJoinsPerSecond = 1000;
 
 class SimulatedBackend final : public lab::Backend {
  public:
-  SimulatedBackend(const lab::Scenario& scenario, double relay_speed)
-      : world_(scenario.seed, /*is_traced=*/false) {
+  SimulatedBackend(const lab::Scenario& scenario, double relay_speed,
+                   std::vector<SharedNetwork::RateChange> network_rates = {})
+      : world_(scenario.seed, /*is_traced=*/false), network_rates_(std::move(network_rates)) {
     for (const lab::Site& site : scenario.sites) {
       relay_core_counts_.push_back(
           relay_speed * site.relay_cores.value_or(scenario.environment.cores_per_machine));
@@ -42,6 +43,9 @@ class SimulatedBackend final : public lab::Backend {
     return std::make_unique<SimulatedCluster>(world_, platform_, layout, cluster,
                                               relay_core_counts_);
   }
+  void set_origin(TimePoint origin) override {
+    platform_.schedule_network_rates(origin, network_rates_);
+  }
   void stall_host(const lab::Fault& fault, const lab::Cluster& cluster,
                   lab::LoadGenerator& generator, const lab::TrafficSampler& sampler) override {
     const Duration duration = from_seconds(fault.pause_ms / 1000);
@@ -60,6 +64,7 @@ class SimulatedBackend final : public lab::Backend {
   World world_;
   ScopedDtlsWorld dtls_world_{world_};
   SimulatedPlatform platform_{world_};
+  std::vector<SharedNetwork::RateChange> network_rates_;
   std::vector<double> relay_core_counts_;
   size_t node_count_ = 0;
 };
@@ -96,12 +101,13 @@ int simulate_scenario(const ScenarioOptions& options) {
   if (std::erase_if(scenario.expect, lab::needs_call_histories) > 0) {
     fmt::print("The checks of call histories are left out: they need a real monitor.\n");
   }
-  add_verdict_expectations(scenario);
+  // A history does not record the drops of the shared network.
+  if (options.network_rates.empty()) add_verdict_expectations(scenario);
   const io::TemporaryDirectory temporary_directory;
   lab::RunOptions run_options{options.output_directory.empty() ? temporary_directory.get_path()
                                                                : options.output_directory};
   run_options.duplicates_audio = options.duplicates_audio;
-  SimulatedBackend backend(scenario, options.relay_speed);
+  SimulatedBackend backend(scenario, options.relay_speed, options.network_rates);
   return lab::run_and_check_scenario(scenario, options.scenario_file, run_options, backend);
 }
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "tests/sim/scenario/shared_network.h"
 #include "tests/sim/simulation.h"
 
 namespace listcast::sim {
@@ -22,6 +23,8 @@ struct ScenarioOptions {
   std::optional<size_t> call_count;
   // Multiplies the CPU capacity of every relay.
   double relay_speed = 1;
+  // Empty: the network has no limit.
+  std::vector<SharedNetwork::RateChange> network_rates;
   bool duplicates_audio = false;
 };
 

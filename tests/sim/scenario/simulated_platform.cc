@@ -114,6 +114,17 @@ void SimulatedPlatform::send_datagram(size_t host, uint16_t port, const SocketAd
 
 void SimulatedPlatform::route_datagram(const SocketAddress& source,
                                        const SocketAddress& destination, ByteView bytes) {
+  const std::optional<Duration> delay = shared_network_.enqueue_datagram(read_clock(), bytes);
+  if (!delay) return;
+  if (*delay == 0ns) return deliver_datagram(source, destination, bytes);
+  world_.schedule_after(*delay,
+                        [this, source, destination, copy = Bytes(bytes.begin(), bytes.end())] {
+                          deliver_datagram(source, destination, copy);
+                        });
+}
+
+void SimulatedPlatform::deliver_datagram(const SocketAddress& source,
+                                         const SocketAddress& destination, ByteView bytes) {
   traffic_hash_ = hash_datagram(traffic_hash_, world_.get_time(), destination.get_ipv4(), bytes);
   for (const uint32_t ipv4 : {0U, destination.get_ipv4()}) {
     const auto binding = bindings_.find({ipv4, destination.port});

@@ -4,6 +4,7 @@
 
 #include "lab/network/platform.h"
 #include "tests/sim/process.h"
+#include "tests/sim/scenario/shared_network.h"
 #include "tests/sim/scenario/simulated_websocket.h"
 
 namespace listcast::sim {
@@ -31,6 +32,11 @@ class SimulatedPlatform final : public lab::Platform, public Network {
     websocket_servers_[url] = &server;
   }
 
+  void schedule_network_rates(TimePoint origin,
+                              const std::vector<SharedNetwork::RateChange>& changes) {
+    shared_network_.schedule_rates(origin - kClockOrigin, changes);
+  }
+
   // Depends on the time, destination and content of every datagram so far.
   uint64_t get_traffic_hash() const { return traffic_hash_; }
 
@@ -47,8 +53,11 @@ class SimulatedPlatform final : public lab::Platform, public Network {
   void run_loop(const std::function<TimePoint()>& run_tick);
   void route_datagram(const SocketAddress& source, const SocketAddress& destination,
                       ByteView bytes);
+  void deliver_datagram(const SocketAddress& source, const SocketAddress& destination,
+                        ByteView bytes);
 
   World& world_;
+  SharedNetwork shared_network_{world_};
   std::deque<std::function<TimePoint()>> loops_;
   // By IPv4 address and port.
   absl::flat_hash_map<std::pair<uint32_t, uint16_t>, Binding> bindings_;

@@ -329,9 +329,9 @@ TEST_P(RosterBurstTest, BurstOfTheLargestRostersAppliesWithinTwoSecondsOnSlowLin
   EXPECT_EQ(count_late_samples(), 0U);
 }
 
-// 3 of the seeds 1 to 96 show it.
+// 5 of the seeds 1 to 96 show it.
 using RosterBurstKnownIssueTest = RosterBurstTest;
-INSTANTIATE_TEST_SUITE_P(Seeds, RosterBurstKnownIssueTest, ::testing::Values(15));
+INSTANTIATE_TEST_SUITE_P(Seeds, RosterBurstKnownIssueTest, ::testing::Values(6));
 
 TEST_P(RosterBurstKnownIssueTest, KnownIssueBurstOfTheLargestRostersAppliesLate) {
   const size_t late_count = count_late_samples();

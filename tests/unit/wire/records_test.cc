@@ -127,6 +127,19 @@ TEST(ControlRecordTest, RoundTrips) {
   EXPECT_FALSE(parse_route_advertisement(record));
 }
 
+TEST(RouteAdvertisementTest, CongestedNeighborsFollowTheFlags) {
+  RouteAdvertisement advertisement{.neighbors = {RelayId{1}, RelayId{600}}};
+  const Bytes prefix = encode_route_advertisement(advertisement);
+  advertisement.congested_neighbors = {RelayId{600}};
+  Bytes record = encode_route_advertisement(advertisement);
+  EXPECT_THAT(std::span(record).first(prefix.size()), ElementsAreArray(prefix));
+  EXPECT_FALSE(parse_route_advertisement(record).value().is_draining);
+  EXPECT_EQ(parse_route_advertisement(record).value().congested_neighbors,
+            advertisement.congested_neighbors);
+  record.pop_back();
+  EXPECT_FALSE(parse_route_advertisement(record));
+}
+
 TEST(MediaRankTest, HeavierSenderAlwaysHasTheHigherRank) {
   SeededRandom random(1);
   for (int iteration = 0; iteration < 1000; ++iteration) {
