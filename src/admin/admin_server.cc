@@ -76,16 +76,17 @@ void AdminServer::add_privileged_route(Method method, const std::string& pattern
 
 void AdminServer::add_sealed_route(const std::string& node_name, const std::string& pattern,
                                    Handler handler) {
-  add_privileged_route(Method::kPost, pattern, [=, this](HttpRequest request) {
-    std::unique_lock lock(tokens_mutex_);
-    const SealedExchange exchange(privileged_tokens_, node_name, request);
-    lock.unlock();
-    request.body = exchange.open_request(request.body);
-    HttpResponse response = handler(request);
-    response.body = exchange.seal_response(response.body);
-    response.content_type = "application/octet-stream";
-    return response;
-  });
+  add_privileged_route(Method::kPost, pattern,
+                       [this, node_name, handler = std::move(handler)](HttpRequest request) {
+                         std::unique_lock lock(tokens_mutex_);
+                         const SealedExchange exchange(privileged_tokens_, node_name, request);
+                         lock.unlock();
+                         request.body = exchange.open_request(request.body);
+                         HttpResponse response = handler(request);
+                         response.body = exchange.seal_response(response.body);
+                         response.content_type = "application/octet-stream";
+                         return response;
+                       });
 }
 
 void AdminServer::add_gateway_route(Method method, const std::string& pattern, Handler handler) {
