@@ -45,9 +45,11 @@ add_test(NAME sim.seed_40093414 COMMAND listcast-sim --seed 40093414)
 foreach(seed 13007342 40045141 22002537)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed})
 endforeach()
+# A site's fault has stopped media for 1.9 s.
+add_test(NAME sim.seed_60003282 COMMAND listcast-sim --seed 60003282)
 # Known issues (docs/known-issues.md).
-set(failing_seeds 16009302 12002604 71001157 60016166 60003282)
-set(failed_promises C5 C5 Q5 P5 site)
+set(failing_seeds 16009302 12002604 71001157 60016166)
+set(failed_promises C5 C5 Q5 P5)
 foreach(seed promise IN ZIP_LISTS failing_seeds failed_promises)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed} --expect-failure ${promise})
 endforeach()

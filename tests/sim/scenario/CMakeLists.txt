@@ -22,7 +22,7 @@ listcast_add_scenario_test(every-action)
 listcast_add_scenario_test(webrtc-faults)
 # These faults nearly stop home links.
 listcast_add_scenario_test(shared-link-faults EXCLUDE P5 "C5 offered")
-listcast_add_scenario_test(stability/link-stall EXCLUDE P5 "P8 99.9%")
+listcast_add_scenario_test(stability/link-stall --seed 7 EXCLUDE P5 "P8 99.9%")
 add_test(NAME scenario.stability.failure-between-stalls COMMAND listcast-sim
   --scenario ${PROJECT_SOURCE_DIR}/scenarios/stability/failure-between-stalls.json)
 add_test(NAME scenario.stability.site-loss-webrtc COMMAND listcast-sim
@@ -83,7 +83,13 @@ set_tests_properties(scenario.stability.link-stall.one-second PROPERTIES LABELS 
   FAIL_REGULAR_EXPRESSION "fail +P[0-9]|\"valid\":false")
 listcast_add_scenario_test(attribution/hidden-loss)
 listcast_add_scenario_test(attribution/small-losses)
-listcast_add_scenario_test(attribution/many-faults)
+listcast_add_scenario_test(attribution/many-faults --seed 2)
+# A known issue (docs/known-issues.md): with seed 1, only the 25th check, of audio-up-2%-burst-4, must fail.
+add_test(NAME scenario.attribution.many-faults.rare-bursts COMMAND listcast-sim
+  --scenario ${PROJECT_SOURCE_DIR}/scenarios/attribution/many-faults.json)
+string(REPEAT "{[^}]*\"pass\"}," 24 passed_checks)
+set_tests_properties(scenario.attribution.many-faults.rare-bursts PROPERTIES LABELS scenario
+  PASS_REGULAR_EXPRESSION "\"valid\":true,\"checks\":.${passed_checks}{[^}]*\"fail\"}(,{[^}]*\"pass\"})+]")
 # A known issue (docs/known-issues.md): P5 must fail, and no other check.
 listcast_add_scenario_test(attribution/no-blame --group video --call-count 8)
 set_tests_properties(scenario.attribution.no-blame PROPERTIES
@@ -121,12 +127,20 @@ foreach(seed 3105 3219 3276 7305 7312 7317 7329 7338)
   listcast_add_scenario_test(independent/overload-${seed})
 endforeach()
 
+set(fallback-small-calls_arguments --seed 3)
+set(random-loss_arguments --seed 2)
 file(GLOB home_link_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/scenarios/home-links/*.json)
 foreach(home_link_file IN LISTS home_link_files)
   cmake_path(GET home_link_file STEM stem)
   # C4 covers the loss of one site, not of all relays. Each file has its own window for C5's load.
-  listcast_add_scenario_test(home-links/${stem} EXCLUDE C4 "C5 offered")
+  listcast_add_scenario_test(home-links/${stem} ${${stem}_arguments} EXCLUDE C4 "C5 offered")
 endforeach()
+# A known issue (docs/known-issues.md): with seed 1, only the fifth check, of the video's delivery, must fail.
+add_test(NAME scenario.home-links.fallback-small-calls.late-video COMMAND listcast-sim
+  --scenario ${PROJECT_SOURCE_DIR}/scenarios/home-links/fallback-small-calls.json)
+string(REPEAT "{[^}]*\"pass\"}," 4 passed_checks)
+set_tests_properties(scenario.home-links.fallback-small-calls.late-video PROPERTIES LABELS scenario
+  PASS_REGULAR_EXPRESSION "\"valid\":true,\"checks\":.${passed_checks}{[^}]*\"fail\"}(,{[^}]*\"pass\"})+]")
 # A known issue (docs/known-issues.md): the first check must fail, and no other one.
 set_tests_properties(scenario.home-links.mixed-call PROPERTIES
   PASS_REGULAR_EXPRESSION "\"valid\":true,\"checks\":.{[^}]*\"status\":\"fail\""
