@@ -1,4 +1,4 @@
-# A revision named several cluster files (V22 to V27, review bugs 5 and 6)
+# A revision named several cluster files (V22, V23, V24, V25, V26, V27, review bugs 5 and 6)
 
 **Found by** independent testers on real processes, and by a design review (bugs 5 and 6). A later tester added O2 to O5: two first applies
 erased each other, a gateway with a relay's name aborted, an applied file had the cluster's revision with other content, and `fetch` went back.

@@ -12,3 +12,5 @@
 **Tests.** `ShortStallExplainsOnlyTheStartOfALinksSilence` and the three `LossOnALinkIsDecided...` fail without the fixes. `LossInASilenceAwaitsTheReportOfAStall` checks the exception.
 
 **Cost.** If a gateway's host drops packets without counting them toward the relay, and also fails every poll for 6.5 s, its link is blamed.
+
+V64 (healthy links blamed for a full interface, or for late packets) is open, with no attempt at a fix. It has two expected failures.

@@ -71,13 +71,14 @@ Route advertisements have a third list, which release 0.6.0 ignores.
 
 ## Marginal tests
 
-Changes of timing moved several seeded tests across their limits. None was traced to a rule, and none counts as fixed.
+Changes of timing moved several seeded tests across their limits. None was traced to a rule, and none counts as fixed. The first three are open regressions of their seeds.
+One commit gave four of these tests other seeds, which hides a failure; the next restored them.
 
 | Test | Release 0.6.0 | Now | Mark |
 |---|---|---|---|
-| `fallback-small-calls` | 4 of 12 seeds fail | 7 of 12 (before this fix) | Seed 3 must pass; seed 1 is an expected failure. The first capacity search ends low, and the next comes 4 s later. |
+| `fallback-small-calls` | 4 of 12 seeds fail | 7 of 12 (before this fix) | Seed 1, which passed, is an expected failure of one check. Seed 3 is an added test. The first capacity search ends low, and the next comes 4 s later. |
 | `MemberWithRelayForwardsForMemberWithout` | 2 of 30 | 4 of 30; 3 without this fix | Those seeds expect the failure of one assertion. |
-| `many-faults` | Seeds 1 to 4 pass | Seed 1 fails | Seed 2 must pass; seed 1 is an expected failure. An audio uplink with 2% loss in bursts of 4 has a burst only every 4 s on average. |
-| `random-loss` | 1, 0, 2 and 1 flows stop in seeds 1 to 4 | 2, 1, 0 and 1 | The expected failure has seed 2. |
-| `link-stall` | Seed 1 shows the issue | 1 of seeds 1 to 10 | The expected failure has seed 7. |
+| `many-faults` | Seeds 1 to 4 pass | Seed 1 fails | Seed 1 is an expected failure of one check. Seed 2 is an added test. An audio uplink with 2% loss in bursts of 4 has a burst only every 4 s on average. |
+| `random-loss` | 1, 0, 2 and 1 flows stop in seeds 1 to 4 | 2, 1, 0 and 1 | The expected failure of seed 1 counts two flows. |
+| `link-stall` | Seed 1 shows the issue | 1 of seeds 1 to 10 | Seed 1 is an ordinary test. Seed 7 is an added expected failure. |
 | `sim.seed_60003282` | Fails | Passes | An ordinary test. No other seed was searched. |

@@ -2,15 +2,27 @@ listcast_add_library(sim_scenario listcast_sim listcast_gateway listcast_lab_run
 
 # Runs scenarios/<path>.json on simulated time, so the result does not depend on the machine's load.
 # The independent checker reads its history too, apart from the checks that EXCLUDE names.
+# SEED replaces the file's seed, and ends the test's name.
 function(listcast_add_scenario_test path)
-  cmake_parse_arguments(PARSE_ARGV 1 test "" "" EXCLUDE)
+  cmake_parse_arguments(PARSE_ARGV 1 test "" SEED EXCLUDE)
   list(TRANSFORM test_EXCLUDE PREPEND --exclude=)
   string(REPLACE "/" "." name scenario.${path})
+  if(test_SEED)
+    string(APPEND name .seed_${test_SEED})
+    list(APPEND test_UNPARSED_ARGUMENTS --seed ${test_SEED})
+  endif()
   add_test(NAME ${name} COMMAND /usr/bin/python3 -B -m independent_check.simulate ${test_EXCLUDE} --
     $<TARGET_FILE:listcast-sim> --scenario ${PROJECT_SOURCE_DIR}/scenarios/${path}.json
     ${test_UNPARSED_ARGUMENTS})
   set_tests_properties(${name} PROPERTIES
     LABELS scenario ENVIRONMENT PYTHONPATH=${PROJECT_SOURCE_DIR}/tools)
+endfunction()
+
+# Marks a known issue (docs/known-issues.md): the file's check of that index must fail, and no other check.
+function(listcast_expect_failed_check name index)
+  string(REPEAT "{[^}]*\"pass\"}," ${index} passed_checks)
+  set_tests_properties(${name} PROPERTIES FAIL_REGULAR_EXPRESSION ": FAIL|Traceback" PASS_REGULAR_EXPRESSION
+    "\"valid\":true,\"checks\":.${passed_checks}{[^}]*\"fail\"}(,{[^}]*\"pass\"})+]")
 endfunction()
 
 file(GLOB fault_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/scenarios/faults/*.json)
@@ -22,7 +34,8 @@ listcast_add_scenario_test(every-action)
 listcast_add_scenario_test(webrtc-faults)
 # These faults nearly stop home links.
 listcast_add_scenario_test(shared-link-faults EXCLUDE P5 "C5 offered")
-listcast_add_scenario_test(stability/link-stall --seed 7 EXCLUDE P5 "P8 99.9%")
+listcast_add_scenario_test(stability/link-stall EXCLUDE P5 "P8 99.9%")
+listcast_add_scenario_test(stability/link-stall SEED 7 EXCLUDE P5 "P8 99.9%")
 add_test(NAME scenario.stability.failure-between-stalls COMMAND listcast-sim
   --scenario ${PROJECT_SOURCE_DIR}/scenarios/stability/failure-between-stalls.json)
 add_test(NAME scenario.stability.site-loss-webrtc COMMAND listcast-sim
@@ -34,7 +47,7 @@ foreach(name failure-after-drain muted-uplink-cut)
     --scenario ${PROJECT_SOURCE_DIR}/scenarios/stability/${name}.json)
 endforeach()
 # Known issues (docs/known-issues.md): the first check must fail, and no other one.
-set_tests_properties(scenario.stability.link-stall scenario.stability.failure-after-drain
+set_tests_properties(scenario.stability.link-stall.seed_7 scenario.stability.failure-after-drain
   scenario.stability.muted-uplink-cut PROPERTIES LABELS scenario
   PASS_REGULAR_EXPRESSION "\"valid\":true,\"checks\":.{[^}]*\"status\":\"fail\""
   FAIL_REGULAR_EXPRESSION "},{[^}]*\"status\":\"[^p]|: FAIL")
@@ -83,13 +96,9 @@ set_tests_properties(scenario.stability.link-stall.one-second PROPERTIES LABELS 
   FAIL_REGULAR_EXPRESSION "fail +P[0-9]|\"valid\":false")
 listcast_add_scenario_test(attribution/hidden-loss)
 listcast_add_scenario_test(attribution/small-losses)
-listcast_add_scenario_test(attribution/many-faults --seed 2)
-# A known issue (docs/known-issues.md): with seed 1, only the 25th check, of audio-up-2%-burst-4, must fail.
-add_test(NAME scenario.attribution.many-faults.rare-bursts COMMAND listcast-sim
-  --scenario ${PROJECT_SOURCE_DIR}/scenarios/attribution/many-faults.json)
-string(REPEAT "{[^}]*\"pass\"}," 24 passed_checks)
-set_tests_properties(scenario.attribution.many-faults.rare-bursts PROPERTIES LABELS scenario
-  PASS_REGULAR_EXPRESSION "\"valid\":true,\"checks\":.${passed_checks}{[^}]*\"fail\"}(,{[^}]*\"pass\"})+]")
+listcast_add_scenario_test(attribution/many-faults)
+listcast_expect_failed_check(scenario.attribution.many-faults 24)
+listcast_add_scenario_test(attribution/many-faults SEED 2)
 # A known issue (docs/known-issues.md): P5 must fail, and no other check.
 listcast_add_scenario_test(attribution/no-blame --group video --call-count 8)
 set_tests_properties(scenario.attribution.no-blame PROPERTIES
@@ -119,35 +128,28 @@ listcast_add_network_dip_test(scenario.stability.network-dip 1.75)
 # A known issue (docs/known-issues.md): at 85% load, the second check must fail, and no other one.
 listcast_add_network_dip_test(scenario.stability.network-dip.85-percent 1.176)
 set_tests_properties(scenario.stability.site-links-85 PROPERTIES LABELS scenario)
-set_tests_properties(scenario.stability.network-dip.85-percent PROPERTIES PASS_REGULAR_EXPRESSION
-  "\"valid\":true,\"checks\":.{[^}]*\"pass\"},{[^}]*\"status\":\"fail\"}(,{[^}]*\"pass\"})+]")
+listcast_expect_failed_check(scenario.stability.network-dip.85-percent 1)
 # The file checks C5 during its fallback. Before it, senders probe their uplinks' rates.
 listcast_add_scenario_test(independent/degraded-relays EXCLUDE "C5 offered")
 foreach(seed 3105 3219 3276 7305 7312 7317 7329 7338)
   listcast_add_scenario_test(independent/overload-${seed})
 endforeach()
 
-set(fallback-small-calls_arguments --seed 3)
-set(random-loss_arguments --seed 2)
 file(GLOB home_link_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/scenarios/home-links/*.json)
 foreach(home_link_file IN LISTS home_link_files)
   cmake_path(GET home_link_file STEM stem)
   # C4 covers the loss of one site, not of all relays. Each file has its own window for C5's load.
-  listcast_add_scenario_test(home-links/${stem} ${${stem}_arguments} EXCLUDE C4 "C5 offered")
+  listcast_add_scenario_test(home-links/${stem} EXCLUDE C4 "C5 offered")
 endforeach()
-# A known issue (docs/known-issues.md): with seed 1, only the fifth check, of the video's delivery, must fail.
-add_test(NAME scenario.home-links.fallback-small-calls.late-video COMMAND listcast-sim
-  --scenario ${PROJECT_SOURCE_DIR}/scenarios/home-links/fallback-small-calls.json)
-string(REPEAT "{[^}]*\"pass\"}," 4 passed_checks)
-set_tests_properties(scenario.home-links.fallback-small-calls.late-video PROPERTIES LABELS scenario
-  PASS_REGULAR_EXPRESSION "\"valid\":true,\"checks\":.${passed_checks}{[^}]*\"fail\"}(,{[^}]*\"pass\"})+]")
+listcast_expect_failed_check(scenario.home-links.fallback-small-calls 4)
+listcast_add_scenario_test(home-links/fallback-small-calls SEED 3 EXCLUDE C4 "C5 offered")
 # A known issue (docs/known-issues.md): the first check must fail, and no other one.
 set_tests_properties(scenario.home-links.mixed-call PROPERTIES
   PASS_REGULAR_EXPRESSION "\"valid\":true,\"checks\":.{[^}]*\"status\":\"fail\""
   FAIL_REGULAR_EXPRESSION "},{[^}]*\"status\":\"[^p]")
-# A known issue (docs/known-issues.md): the independent check of P5 must fail for one flow, and no other check.
+# A known issue (docs/known-issues.md): the independent check of P5 must fail for two flows, and no other check.
 set_tests_properties(scenario.home-links.random-loss PROPERTIES
-  PASS_REGULAR_EXPRESSION "P5 delivery resumes in 1 s: FAIL, 1 of"
+  PASS_REGULAR_EXPRESSION "P5 delivery resumes in 1 s: FAIL, 2 of"
   FAIL_REGULAR_EXPRESSION "(C[0-9]|P[1-46-9]) [^:]*: FAIL|\"status\":\"[^p]|\"valid\":false")
 # A queue on a joiner's downlink fails its session with a distant standby, whose datagrams arrive.
 add_test(NAME scenario.independent.degraded-relays.seed_3 COMMAND listcast-sim
