@@ -323,7 +323,7 @@ class RosterBurstTest : public RemovalTest {
     return late_count;
   }
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, RosterBurstTest, ::testing::Values(1));
+INSTANTIATE_TEST_SUITE_P(Seeds, RosterBurstTest, ::testing::Values(1, 15));
 
 TEST_P(RosterBurstTest, BurstOfTheLargestRostersAppliesWithinTwoSecondsOnSlowLinks) {
   EXPECT_EQ(count_late_samples(), 0U);
