@@ -82,3 +82,7 @@ One commit gave four of these tests other seeds, which hides a failure; the next
 | `random-loss` | 1, 0, 2 and 1 flows stop in seeds 1 to 4 | 2, 1, 0 and 1 | The expected failure of seed 1 counts two flows. |
 | `link-stall` | Seed 1 shows the issue | 1 of seeds 1 to 10 | Seed 1 is an ordinary test. Seed 7 is an added expected failure. |
 | `sim.seed_60003282` | Fails | Passes | An ordinary test. No other seed was searched. |
+
+An independent review of the round's changed tests found these looser: the first three above; `random-loss`; `AcceptedEditsAndRegistrationsAreAllStored`; `handshake_worker_test.cc`, where no test checks
+`kMaxRunningStepCount`; the release time in `NextGatewayReportsAMessageThatASilentRecipientMayLack`; and the deleted test of the bridge's window. The first three now bound their failing values. The others are open.
+An exception for reported losses in `test_data_messages.py` could have hidden a regression, and was removed again.

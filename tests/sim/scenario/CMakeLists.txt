@@ -18,11 +18,12 @@ function(listcast_add_scenario_test path)
     LABELS scenario ENVIRONMENT PYTHONPATH=${PROJECT_SOURCE_DIR}/tools)
 endfunction()
 
-# Marks a known issue (docs/known-issues.md): the file's check of that index must fail, and no other check.
-function(listcast_expect_failed_check name index)
+# Marks a known issue (docs/known-issues.md): the file's check of that index must fail with a value that
+# starts with value_pattern, and no other check.
+function(listcast_expect_failed_check name index value_pattern)
   string(REPEAT "{[^}]*\"pass\"}," ${index} passed_checks)
   set_tests_properties(${name} PROPERTIES FAIL_REGULAR_EXPRESSION ": FAIL|Traceback" PASS_REGULAR_EXPRESSION
-    "\"valid\":true,\"checks\":.${passed_checks}{[^}]*\"fail\"}(,{[^}]*\"pass\"})+]")
+    "\"valid\":true,\"checks\":.${passed_checks}{[^}]*\"value\":${value_pattern}[^}]*\"fail\"}(,{[^}]*\"pass\"})+]")
 endfunction()
 
 file(GLOB fault_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/scenarios/faults/*.json)
@@ -97,7 +98,7 @@ set_tests_properties(scenario.stability.link-stall.one-second PROPERTIES LABELS 
 listcast_add_scenario_test(attribution/hidden-loss)
 listcast_add_scenario_test(attribution/small-losses)
 listcast_add_scenario_test(attribution/many-faults)
-listcast_expect_failed_check(scenario.attribution.many-faults 24)
+listcast_expect_failed_check(scenario.attribution.many-faults 24 "1[5-8][.,]")
 listcast_add_scenario_test(attribution/many-faults SEED 2)
 # A known issue (docs/known-issues.md): P5 must fail, and no other check.
 listcast_add_scenario_test(attribution/no-blame --group video --call-count 8)
@@ -128,7 +129,7 @@ listcast_add_network_dip_test(scenario.stability.network-dip 1.75)
 # A known issue (docs/known-issues.md): at 85% load, the second check must fail, and no other one.
 listcast_add_network_dip_test(scenario.stability.network-dip.85-percent 1.176)
 set_tests_properties(scenario.stability.site-links-85 PROPERTIES LABELS scenario)
-listcast_expect_failed_check(scenario.stability.network-dip.85-percent 1)
+listcast_expect_failed_check(scenario.stability.network-dip.85-percent 1 0)
 # The file checks C5 during its fallback. Before it, senders probe their uplinks' rates.
 listcast_add_scenario_test(independent/degraded-relays EXCLUDE "C5 offered")
 foreach(seed 3105 3219 3276 7305 7312 7317 7329 7338)
@@ -141,7 +142,7 @@ foreach(home_link_file IN LISTS home_link_files)
   # C4 covers the loss of one site, not of all relays. Each file has its own window for C5's load.
   listcast_add_scenario_test(home-links/${stem} EXCLUDE C4 "C5 offered")
 endforeach()
-listcast_expect_failed_check(scenario.home-links.fallback-small-calls 4)
+listcast_expect_failed_check(scenario.home-links.fallback-small-calls 4 "0[.]98")
 listcast_add_scenario_test(home-links/fallback-small-calls SEED 3 EXCLUDE C4 "C5 offered")
 # A known issue (docs/known-issues.md): the first check must fail, and no other one.
 set_tests_properties(scenario.home-links.mixed-call PROPERTIES

@@ -469,6 +469,7 @@ TEST_P(HomeLinkTest, MemberWithRelayForwardsForMemberWithout) {
   EXPECT_EQ(participants_[1].transport.mode, TransportMode::kMixed);
   const size_t received_count = count_complete_flows(nullptr, &stranded, kVideo);
   EXPECT_EQ(count_complete_flows(nullptr, nullptr, kVideo) - received_count, 25);
+  EXPECT_GE(received_count, 1);
   const auto expect_received_videos = [&] { EXPECT_GE(received_count, 4); };
   // The seeds up to 30 that show a known issue (docs/known-issues.md).
   if (std::set{2, 3, 9, 10}.contains(GetParam())) {
