@@ -97,11 +97,11 @@ build-thread-sanitizer:
 # The unit and SDK tests under TSan, apart from the long single-threaded ones. TSan cannot see the
 # synchronization inside Debian's libraries.
 # It also adds members to protobuf's map fields, so Debian's library crashes in the reflection that
-# the single-threaded LiveKitTest uses.
+# the single-threaded LiveKitTest and LiveKitSettingsTest use.
 sanitize-thread: export TSAN_OPTIONS := ignore_noninstrumented_modules=1:suppressions=$(CURDIR)/tests/tsan.supp
 sanitize-thread: build-thread-sanitizer
 	GTEST_FILTER='-*Thousands*' ctest --test-dir build/tsan -j $(JOBS) --output-on-failure \
-	  --no-tests=error -R '^unit\.|^sdk' -E '/LiveKitTest\.'
+	  --no-tests=error -R '^unit\.|^sdk' -E '/LiveKit(Settings)?Test\.'
 
 model:
 	tools/install-packages model

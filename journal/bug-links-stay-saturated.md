@@ -86,3 +86,5 @@ One commit gave four of these tests other seeds, which hides a failure; the next
 An independent review of the round's changed tests found these looser: the first three above; `random-loss`; `AcceptedEditsAndRegistrationsAreAllStored`; `handshake_worker_test.cc`, where no test checks
 `kMaxRunningStepCount`; the release time in `NextGatewayReportsAMessageThatASilentRecipientMayLack`; and the deleted test of the bridge's window. The first three now bound their failing values. The others are open.
 An exception for reported losses in `test_data_messages.py` could have hidden a regression, and was removed again.
+The test then failed in CI: a page lacked 30 consecutive messages that `rtc-node` had sent during the drain of its gateway. That remainder of V7 is open and untraced.
+Its mark, which is not strict and not reviewed, covers one run of at most 64 messages at one page, after a report of `interrupted`.
