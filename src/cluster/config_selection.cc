@@ -93,8 +93,9 @@ Selection merge_files(const NodeFiles& files, const ClusterConfig& base,
                       std::string_view node_name) {
   const ClusterConfig& edited = files.installed->config;
   const ClusterConfig& stored = files.followed->config;
-  Selection selection{stored, Selection::Source::kMerge,
-                      std::make_shared<VersionedConfig>(base, files.installed->base)};
+  Selection selection{
+      stored, Selection::Source::kMerge,
+      std::make_shared<VersionedConfig>(VersionedConfig{base, files.installed->base})};
   try {
     std::vector<std::string> conflicts;
     // The directory may have given out the relay ids of a later revision.
@@ -171,7 +172,7 @@ Selection select_config(const NodeFiles& files, std::string_view node_name) {
     FilePointer base = installed.is_edited() ? files.merge_base : files.installed;
     // The file was made from a stored revision that the node has yet to get.
     if (base && base->base.revision < installed.base.revision && !installed.base.digest.empty())
-      base = std::make_shared<VersionedConfig>(base->config, installed.base);
+      base = std::make_shared<VersionedConfig>(VersionedConfig{base->config, installed.base});
     return {installed.config, Selection::Source::kSingleFile, base};
   }
   const VersionedConfig& followed = *files.followed;

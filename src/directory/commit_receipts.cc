@@ -1,6 +1,6 @@
 #include "directory/commit_receipts.h"
 
-#include <ranges>
+#include <algorithm>
 
 #include "crypto/keys.h"
 #include "directory/timeline.h"
@@ -36,15 +36,16 @@ const proto::ColdStart* find_cold_start(const proto::Timeline& timeline,
     return std::ranges::count(ids, receipt.timeline_id()) > 0;
   };
   if (has_id(timeline.ids()) || timeline.cold_starts().empty()) return nullptr;
-  for (const proto::ColdStart& cold_start : std::views::reverse(timeline.cold_starts())) {
-    if (has_id(cold_start.previous_ids())) return &cold_start;
+  const auto& cold_starts = timeline.cold_starts();
+  for (auto entry = cold_starts.rbegin(); entry != cold_starts.rend(); ++entry) {
+    if (has_id(entry->previous_ids())) return &*entry;
   }
   // The disks predate that timeline. If they have more than it inherited, it was the one that began
   // on old copies, and the right disks have returned.
   const bool is_later_timeline = !has_id(timeline.ended_ids()) && receipt.origin_id() != 0 &&
                                  receipt.origin_id() == timeline.origin_id() &&
                                  receipt.inherited_counter() >= get_inherited_counter(timeline);
-  return is_later_timeline ? &*timeline.cold_starts().rbegin() : nullptr;
+  return is_later_timeline ? &*cold_starts.rbegin() : nullptr;
 }
 
 bool is_commit_lost(Shard& shard, const std::string& call_name, const CommitReceipt& receipt) {

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <ranges>
+#include <span>
 
 namespace listcast::gateway {
 namespace {
@@ -41,7 +41,8 @@ void LocalTracks::check_publications(const Publications& publications) {
   std::set<uint8_t> track_ids;
   for (const auto& [mid, publication] : publications) {
     track_count += publication.layer_count;
-    for (const uint8_t track_id : publication.track_ids | std::views::take(publication.layer_count))
+    const size_t layer_count = std::min(publication.layer_count, publication.track_ids.size());
+    for (const uint8_t track_id : std::span(publication.track_ids).first(layer_count))
       track_ids.insert(track_id);
     if (publication.label.size() <= kMaxLabelBytes) continue;
     throw SignalingError("invalid_message", fmt::format("a label has {} bytes; the limit is {}",
