@@ -91,3 +91,5 @@ Its mark, which is not strict and not reviewed, covers one run of at most 64 mes
 
 `directory-power-loss` fails on real processes in 4 of 4 runs: the join at 8.004 s takes 1,010 to 1,163 ms against 1,000. The cause is unknown.
 A wrong guess was the wait for witnesses: three of those runs had 1.5 s instead of 2 s. The test has a mark for that one check, up to 1,300 ms, which is not strict and not reviewed.
+
+Both marks that were not strict loosened their tests without a review, and are removed. The two tests fail until their bugs are fixed.

@@ -129,12 +129,6 @@ class Call(LiveKitMeeting):
             [`${sender} text`, JSON.parse(text).message] : [sender, topic])"""
         return self.ned.run_script(script)
 
-    def has_ned_reported_interruption(self):
-        return any(
-            topic == "listcast.data_failure" and json.loads(text)["reason"] == "interrupted"
-            for _, topic, text in self.ned.run_script("return record.data")
-        )
-
     def list_outcomes(self):
         results = [event for event in self.events if isinstance(event, listcast.DataResult)]
         outcomes = [("sam", result.message_id, result.unconfirmed_recipients) for result in results]
@@ -196,7 +190,6 @@ def test_messages_arrive_once_in_order_and_are_confirmed_despite_faults(call, se
     assert [outcome for outcome in call.list_outcomes() if outcome[-1]] == []
     call.ned.publish_texts(["x"], topic="end")
     call.sam.send_data(b"x", topic="end", recipients=["ned"])
-    reported_losses = []
     for receiver in MEMBERS:
         wait_until(lambda: any(topic == "end" for _, topic in call.list_received(receiver)))
         received = call.list_received(receiver)
@@ -212,17 +205,7 @@ def test_messages_arrive_once_in_order_and_are_confirmed_despite_faults(call, se
                     for each in (numbers, expected)
                 )
                 assert len(expected) > len(messages) / 2
-            if sender == "ned" and receiver in PAGES and call.has_ned_reported_interruption():
-                # A known issue (docs/known-issues.md): one page lacks one run of messages.
-                missing = sorted(set(expected) - set(numbers))
-                if missing and not reported_losses:
-                    start = expected.index(missing[0])
-                    assert missing == expected[start:][:len(missing)] and len(missing) <= 64
-                    reported_losses = missing
-                    expected = [number for number in expected if number not in missing]
             assert numbers == expected, f"from {sender!r} to {receiver}"
-    if reported_losses:
-        pytest.xfail(f"A page lacks the messages {reported_losses} of rtc-node")
 
 
 def test_send_data_fails_for_a_page_that_does_not_confirm(call):

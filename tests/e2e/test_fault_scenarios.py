@@ -28,19 +28,10 @@ def test_fault_scenario_keeps_its_promises(tmp_path: Path, name: str) -> None:
     result = run_lab("run", scenario_file, "--output", tmp_path)
 
     report = json.loads(result.stdout.splitlines()[-1])
-    # A known issue (docs/known-issues.md): the first window's slowest join misses its limit.
-    has_late_join = False
-    if name == "faults/directory-power-loss" and report["valid"]:
-        join = next(check for check in report["checks"] if check["metric"] == "join_ack_p99_ms")
-        has_late_join = join["status"] == "fail" and join["value"] <= 1300
-        if has_late_join:
-            report["checks"].remove(join)
     statuses = {check["status"] for check in report["checks"]
                 if report["valid"] or check["metric"].endswith("_count")
                 and not check["metric"].endswith("_row_count")}
     assert statuses == {"pass"}, result.stdout
     assert read_events(tmp_path, "run_error") == []
-    if has_late_join:
-        pytest.xfail(f"a join took {join['value']} ms after the majority's return")
     if not report["valid"]:
         pytest.skip("the run was late, so only its violation counts were checked")
