@@ -14,7 +14,8 @@ constexpr size_t kMaxUnheardTickCount = 5;
 constexpr size_t kDoubtTickCount = 2;
 constexpr Duration kStallTimeout = 175ms;
 constexpr Duration kMediaWindow = 500ms;
-constexpr Duration kSilentPageStallTimeout = 3s;
+constexpr Duration kHeartbeatTimeout = 675ms;
+constexpr Duration kSilentPageStallTimeout = 1175ms;
 constexpr Duration kMinAnswerAge = 175ms;
 constexpr Duration kQuietDelay = 10s;
 constexpr int kMinAnswerCount = 2;
@@ -39,6 +40,7 @@ void Liveness::add_health_report(TimePoint now, const std::string& new_health) {
 }
 
 void Liveness::add_heartbeat(TimePoint now, Duration silence) {
+  has_heartbeat_ = true;
   heard_time_ = now - silence;
   const size_t tick_count = count_unheard_ticks();
   is_uplink_silent = tick_count == kMaxUnheardTickCount;
@@ -49,11 +51,24 @@ size_t Liveness::count_unheard_ticks() const {
   return send_times_.end() - std::ranges::upper_bound(send_times_, heard_time_);
 }
 
+bool Liveness::is_sending_media(TimePoint now) const {
+  return now - media_send_times_.front() < kMediaWindow;
+}
+
+TimePoint Liveness::get_doubt_time(TimePoint now) const {
+  const TimePoint overdue_time = message_time + kHeartbeatTimeout;
+  return now < overdue_time || is_sending_media(now) ? uplink_doubt_time
+                                                     : std::min(uplink_doubt_time, overdue_time);
+}
+
 bool Liveness::is_unheard(TimePoint now) const {
-  const Duration timeout =
-      now - media_send_times_.front() < kMediaWindow ? kStallTimeout : kSilentPageStallTimeout;
-  return uplink_doubt_time != kNever && now - message_time >= timeout &&
+  if (!is_sending_media(now)) return has_signaling_stall(now);
+  return uplink_doubt_time != kNever && now - message_time >= kStallTimeout &&
          count_unheard_ticks() == kMaxUnheardTickCount;
+}
+
+bool Liveness::has_signaling_stall(TimePoint now) const {
+  return !is_sending_media(now) && now - message_time >= kSilentPageStallTimeout;
 }
 
 bool Liveness::update_quietness(TimePoint now) {
@@ -67,8 +82,13 @@ bool Liveness::has_media(TimePoint now) const {
   return is_established && !is_uplink_silent && now - media_time < kInterruptionTimeout;
 }
 
+bool Liveness::has_stalled_handshake(TimePoint now) const {
+  return !is_established && now - message_time >= kRunningGatewayTimeout;
+}
+
 bool Liveness::is_suspect(TimePoint now) const {
-  if (!is_established) return now - start_time >= kHandshakeTimeout;
+  if (!is_established)
+    return now - start_time >= kHandshakeTimeout || (has_heartbeat_ && has_stalled_handshake(now));
   return is_uplink_silent || now - media_time >= kSilenceTimeout;
 }
 
@@ -90,7 +110,7 @@ FailoverAction FailoverPolicy::select_action(TimePoint now, const Liveness& acti
   }
   if (standby == nullptr) return kNone;
   const bool is_new = standby->start_time >= *suspicion_time_;
-  if (!is_new && (active.is_uplink_silent || standby->is_suspect(now))) return kReplaceStandby;
+  if (!is_new && (active.is_uplink_silent || !standby->is_heard(now))) return kReplaceStandby;
   if (!standby->is_established || standby->is_suspect(now)) return kNone;
   const bool has_timed_out = now - active.message_time >= kSilenceTimeout ||
                              now - active.media_time >= kRunningGatewayTimeout;
@@ -102,7 +122,7 @@ HealthAction HealthComparison::select_action(TimePoint now, const Liveness& acti
   using enum HealthAction;
   const bool is_slow = active.health == "slow" && now >= move_time_ + kMinSlowMoveInterval;
   const bool is_unhealthy = is_slow || active.health == "no_relay";
-  const TimePoint start_time = is_unhealthy ? active.health_start_time : active.uplink_doubt_time;
+  const TimePoint start_time = is_unhealthy ? active.health_start_time : active.get_doubt_time(now);
   if (start_time == kNever) return kNone;
   const bool is_asked = request_time_ >= start_time;
   if (is_asked && standby.health_report_time >= request_time_ && standby.health == "good" &&

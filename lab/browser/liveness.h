@@ -24,10 +24,18 @@ class Liveness {
   bool update_quietness(TimePoint now);
   // Whether media flows in both directions, as far as a user could notice.
   bool has_media(TimePoint now) const;
+  // Whether the WebSocket has been silent for long while the connection is being established.
+  bool has_stalled_handshake(TimePoint now) const;
   bool is_suspect(TimePoint now) const;
+  // Whether a standby is worth waiting for after a failure of the active connection.
+  bool is_heard(TimePoint now) const { return !is_suspect(now) && !has_stalled_handshake(now); }
+  // Returns since when the gateway may not hear the page, or kNever.
+  TimePoint get_doubt_time(TimePoint now) const;
   // Whether TCP does not reach the gateway either: its heartbeats have reported missing datagrams,
-  // and have then stalled for lack of acknowledgements.
+  // and have then stalled for lack of acknowledgements. Without media, only the stall shows.
   bool is_unheard(TimePoint now) const;
+  // Whether the page sends no media, and a longer stall would delay a change beyond 2 s.
+  bool has_signaling_stall(TimePoint now) const;
 
   TimePoint start_time;
   TimePoint media_time;
@@ -46,6 +54,7 @@ class Liveness {
 
  private:
   size_t count_unheard_ticks() const;
+  bool is_sending_media(TimePoint now) const;
 
   std::deque<TimePoint> send_times_;
   // The latest ticks with sent media, the oldest first.
@@ -53,6 +62,8 @@ class Liveness {
   // When the gateway last received a datagram, by its latest heartbeat.
   TimePoint heard_time_;
   TimePoint quiet_time_;
+  // Whether heartbeats have begun. They are not quiet before the connection is established.
+  bool has_heartbeat_ = false;
 };
 
 enum class FailoverAction : uint8_t { kNone, kReplaceStandby, kUseStandby };

@@ -14,7 +14,8 @@ constexpr Duration kDecayInterval = 20s;
 }  // namespace
 
 bool MoveDamper::allows_reaction(TimePoint now, const Liveness& active, Reaction reaction) {
-  if (!active.is_established || !(active.is_suspect(now) || active.health == "no_relay")) {
+  if (!active.is_established ||
+      !(active.is_suspect(now) || active.health == "no_relay" || active.has_signaling_stall(now))) {
     if (fault_) longest_stall_ = std::max(longest_stall_, now - fault_->start_time);
     fault_.reset();
     return true;

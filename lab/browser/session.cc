@@ -345,14 +345,15 @@ void Session::apply_policy() {
     fail_connection(active_, "media_unreachable");
   } else if (action == FailoverAction::kReplaceStandby) {
     const std::string standby_url = standby_ ? standby_->url : "";
-    const bool is_standby_heard = standby_ && !standby_->liveness.is_suspect(tick_time_);
+    const bool is_standby_heard = standby_ && standby_->liveness.is_heard(tick_time_);
     if (standby_ && !is_standby_heard && !has_remote_standby())
       gateways_.add_failure(tick_time_, standby_url);
     target_url_.clear();
     standby_.reset();
     failure_count_ = 0;
     retry_time_ = {};
-    if (active_->liveness.is_established) open_provisional_standby(standby_url, is_standby_heard);
+    if (active_->liveness.is_established || active_->liveness.has_stalled_handshake(tick_time_))
+      open_provisional_standby(standby_url, is_standby_heard);
   } else if (has_target && (!standby_ || standby_->url != target_url_)) {
     open_standby({target_url_});
   } else if ((is_draining_ || has_target || isolation_.is_move_due(tick_time_)) && standby_ &&
@@ -438,8 +439,8 @@ void Session::open_connections() {
   if (active_ && !is_suspect) std::erase(urls, active_->url);
   if (urls.empty()) return;
   if (!is_urgent()) urls = {gateways_.select_standby_url(tick_time_, urls)};
-  if (active_) return open_standby(std::move(urls));
   gateways_.promote_other_site(urls);
+  if (active_) return open_standby(std::move(urls));
   const json request = create_join_request();
   Connection connection =
       create_connection({urls, record_.empty() ? kJoinStagger : kUrgentStagger}, request);

@@ -132,6 +132,18 @@ def test_browser_leaves_a_gateway_that_does_not_hear_it(call: HomeCall) -> None:
     bob.wait_for_media("ann")
 
 
+def test_browser_without_media_leaves_a_gateway_that_does_not_hear_it(call: HomeCall) -> None:
+    """It sends too few datagrams for the gateway to miss them, so only the heartbeats end."""
+    ann = call.join_call("ann")
+    ann.wait_for_script("return room.session.standby?.liveness.isEstablished")
+    mark_connection(ann)
+    cut_uplink_to_gateway(ann)
+    wait_for_move(ann)
+    # The last sample of the closed connection, on the page's clock, which excludes its stalls.
+    assert ann.run_script("""const { mediaTimeMs, messageTimeMs } = markedConnection.liveness;
+        return mediaTimeMs - messageTimeMs""") < 2900
+
+
 @pytest.mark.parametrize("browser", BROWSERS)
 def test_loss_and_a_stalled_websocket_cause_no_failover(call: HomeCall, browser: str) -> None:
     ann, bob = start_pair(call, browser)

@@ -323,12 +323,13 @@ export class GatewaySession {
       active.reportFailure("media_unreachable", "no media arrives, while another connection works");
     } else if (action === "replace_standby") {
       this.needsTurn = true;
-      if (standby?.liveness.isSuspect(nowMs) && !this.hasRemoteStandby())
+      if (standby && !standby.liveness.isHeard(nowMs) && !this.hasRemoteStandby())
         this.gateways.addFailure(standby.url);
       this.targetUrl = undefined;
       this.closeStandby();
       this.failureCount = this.retryTimeMs = 0;
-      if (active.liveness.isEstablished) this.openProvisionalStandby(active, standby, this.record);
+      if (active.liveness.isEstablished || active.liveness.hasStalledHandshake(nowMs))
+        this.openProvisionalStandby(active, standby, this.record);
     } else if (targetUrl && standby?.url !== targetUrl) {
       this.closeStandby();
       this.openStandby([targetUrl], this.record);
@@ -378,7 +379,7 @@ export class GatewaySession {
     record: string,
   ): void {
     const { gateways } = this;
-    const isHeard = oldStandby && !oldStandby.liveness.isSuspect(this.ticker.nowMs);
+    const isHeard = oldStandby && oldStandby.liveness.isHeard(this.ticker.nowMs);
     const lostSite = oldStandby && !isHeard ? gateways.getSite(active.url) : undefined;
     const rankUrl = (url: string): number => Number(gateways.getSite(url) === lostSite);
     const otherUrls = gateways
@@ -428,8 +429,8 @@ export class GatewaySession {
       .filter((other) => isSuspect || other !== active?.url);
     const [url] = urls;
     if (url === undefined) return;
+    this.gateways.promoteOtherSite(urls);
     if (!active) {
-      this.gateways.promoteOtherSite(urls);
       const request = this.createJoinRequest();
       const staggerMs = record ? URGENT_STAGGER_MS : JOIN_STAGGER_MS;
       const connection = this.createConnection({ urls, staggerMs }, request);

@@ -22,7 +22,7 @@ export class HealthComparison {
   selectAction(nowMs: number, active: Liveness, standby: Liveness): "none" | "ask_standby" | "move" {
     const isSlow = active.health === "slow" && nowMs - this.slowMoveTimeMs >= MIN_SLOW_MOVE_INTERVAL_MS;
     const isUnhealthy = isSlow || active.health === "no_relay";
-    const startTimeMs = isUnhealthy ? active.healthStartTimeMs : active.uplinkDoubtTimeMs;
+    const startTimeMs = isUnhealthy ? active.healthStartTimeMs : active.getDoubtTimeMs(nowMs);
     if (startTimeMs === undefined) return "none";
     const isAsked = this.requestTimeMs >= startTimeMs;
     const isAnswered = isAsked && standby.healthReportTimeMs >= this.requestTimeMs;

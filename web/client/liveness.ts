@@ -15,10 +15,13 @@ const DOUBT_TICK_COUNT = 2;
 // Two ticks without a heartbeat.
 const STALL_TIMEOUT_MS = 175;
 // Without media in so many ticks of the window, a page sends so little that random loss can cause
-// the doubt, and nobody misses it meanwhile.
+// the doubt, and a cut uplink may cause none.
 const MIN_MEDIA_TICK_COUNT = 3;
 const MEDIA_WINDOW_MS = 500;
-const SILENT_PAGE_STALL_TIMEOUT_MS = 3000;
+// Two ticks more than the interval of quiet heartbeats.
+const HEARTBEAT_TIMEOUT_MS = 675;
+// TCP has repeated a heartbeat twice by then, and a move still delivers a change within 2 s.
+const SILENT_PAGE_STALL_TIMEOUT_MS = 1175;
 // After a doubt, heartbeats stay frequent for this long. A lossy link thus keeps them.
 const QUIET_DELAY_MS = 10_000;
 // One datagram can be left over from before a stall of the home link.
@@ -45,6 +48,8 @@ export class Liveness {
   // When the gateway last received a datagram, by its latest heartbeat.
   private heardTimeMs = 0;
   private quietTimeMs = 0;
+  // Whether heartbeats have begun. They are not quiet before the connection is established.
+  private hasHeartbeat = false;
 
   constructor(readonly startTimeMs: number) {
     this.mediaTimeMs = this.messageTimeMs = startTimeMs;
@@ -64,6 +69,7 @@ export class Liveness {
 
   /** The gateway has received no datagram for `silenceMs`. */
   addHeartbeat(nowMs: number, silenceMs: number): void {
+    this.hasHeartbeat = true;
     this.heardTimeMs = nowMs - silenceMs;
     const tickCount = this.countUnheardTicks();
     this.isUplinkSilent = tickCount === MAX_UNHEARD_TICK_COUNT;
@@ -71,19 +77,29 @@ export class Liveness {
       tickCount >= DOUBT_TICK_COUNT ? (this.uplinkDoubtTimeMs ?? nowMs) : undefined;
   }
 
+  /** Returns since when the gateway may not hear the page, if it may not. */
+  getDoubtTimeMs(nowMs: number): number | undefined {
+    const overdueTimeMs = this.messageTimeMs + HEARTBEAT_TIMEOUT_MS;
+    if (nowMs < overdueTimeMs || this.isSendingMedia(nowMs)) return this.uplinkDoubtTimeMs;
+    return this.uplinkDoubtTimeMs ?? overdueTimeMs;
+  }
+
   /**
    * Whether TCP does not reach the gateway either: its heartbeats have reported missing datagrams,
-   * and have then stalled for lack of acknowledgements.
+   * and have then stalled for lack of acknowledgements. Without media, only the stall shows.
    */
   isUnheard(nowMs: number): boolean {
-    const mediaTimesMs = this.mediaSendTimesMs.filter((timeMs) => nowMs - timeMs < MEDIA_WINDOW_MS);
-    const timeoutMs =
-      mediaTimesMs.length === MIN_MEDIA_TICK_COUNT ? STALL_TIMEOUT_MS : SILENT_PAGE_STALL_TIMEOUT_MS;
+    if (!this.isSendingMedia(nowMs)) return this.hasSignalingStall(nowMs);
     return (
       this.uplinkDoubtTimeMs !== undefined &&
-      nowMs - this.messageTimeMs >= timeoutMs &&
+      nowMs - this.messageTimeMs >= STALL_TIMEOUT_MS &&
       this.countUnheardTicks() === MAX_UNHEARD_TICK_COUNT
     );
+  }
+
+  /** Whether the page sends no media, and a longer stall would delay a change beyond 2 s. */
+  hasSignalingStall(nowMs: number): boolean {
+    return !this.isSendingMedia(nowMs) && nowMs - this.messageTimeMs >= SILENT_PAGE_STALL_TIMEOUT_MS;
   }
 
   /**
@@ -103,9 +119,24 @@ export class Liveness {
     return this.isEstablished && !isSilent;
   }
 
+  /** Whether the WebSocket has been silent for long while the connection is being established. */
+  hasStalledHandshake(nowMs: number): boolean {
+    return !this.isEstablished && nowMs - this.messageTimeMs >= RUNNING_GATEWAY_TIMEOUT_MS;
+  }
+
   isSuspect(nowMs: number): boolean {
-    if (!this.isEstablished) return nowMs - this.startTimeMs >= HANDSHAKE_TIMEOUT_MS;
-    return this.isUplinkSilent || nowMs - this.mediaTimeMs >= SILENCE_TIMEOUT_MS;
+    if (this.isEstablished) return this.isUplinkSilent || nowMs - this.mediaTimeMs >= SILENCE_TIMEOUT_MS;
+    return nowMs - this.startTimeMs >= HANDSHAKE_TIMEOUT_MS || (this.hasHeartbeat && this.hasStalledHandshake(nowMs));
+  }
+
+  /** Whether a standby is worth waiting for after a failure of the active connection. */
+  isHeard(nowMs: number): boolean {
+    return !this.isSuspect(nowMs) && !this.hasStalledHandshake(nowMs);
+  }
+
+  private isSendingMedia(nowMs: number): boolean {
+    const timesMs = this.mediaSendTimesMs.filter((timeMs) => nowMs - timeMs < MEDIA_WINDOW_MS);
+    return timesMs.length === MIN_MEDIA_TICK_COUNT;
   }
 
   private countUnheardTicks(): number {
@@ -141,7 +172,7 @@ export class FailoverPolicy {
     if (!standby) return "none";
     const isNew = standby.startTimeMs >= this.suspicionTimeMs;
     // An old standby sends too little to show that its own uplink works.
-    if (!isNew && (active.isUplinkSilent || standby.isSuspect(nowMs))) return "replace_standby";
+    if (!isNew && (active.isUplinkSilent || !standby.isHeard(nowMs))) return "replace_standby";
     if (!standby.isEstablished || standby.isSuspect(nowMs)) return "none";
     const hasTimedOut =
       nowMs - active.messageTimeMs >= SILENCE_TIMEOUT_MS ||

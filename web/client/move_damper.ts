@@ -37,7 +37,8 @@ export class MoveDamper {
 
   /** Call it in each tick, and before a reaction. Returns whether the page may react now. */
   allowsReaction(nowMs: number, active: Liveness, reaction: Reaction): boolean {
-    if (!active.isEstablished || !(active.isSuspect(nowMs) || active.health === "no_relay")) {
+    const hasFault = active.isSuspect(nowMs) || active.health === "no_relay" || active.hasSignalingStall(nowMs);
+    if (!active.isEstablished || !hasFault) {
       if (this.fault) this.longestStallMs = Math.max(this.longestStallMs, nowMs - this.fault.startTimeMs);
       this.fault = undefined;
       return true;

@@ -11,6 +11,32 @@ test("the room leaves a silent site of 16 gateways within 3 s", async () => {
   deepEqual([service.room.gateway, service.room.state], ["b0", "connected"]);
 });
 
+for (const step of ["active", "standby"]) {
+  test(`the room leaves a site within 1.2 s that dies during the handshake of its ${step} connection`, async () => {
+    const service = new FakeService(8, 1);
+    for (const gateway of service.listSite("a").slice(step === "active" ? 0 : 1)) gateway.dropsMedia = true;
+    setTimeout(() => service.listSite("a").forEach((gateway) => (gateway.link = "silent")), 450);
+    await service.connectRoom();
+    await service.clock.runFor(650);
+    deepEqual([service.room.gateway, service.room.state], ["b0", "connected"]);
+  });
+}
+
+test("a muted room leaves a gateway whose WebSocket stalls within 1.4 s, unless the standby's does too", async () => {
+  for (const [stalledCount, expectedName] of [
+    [1, "a1"],
+    [2, "a0"],
+  ] as const) {
+    const service = new FakeService(2);
+    await service.connectRoom();
+    for (const gateway of service.gateways.slice(0, stalledCount)) gateway.link = "stalled";
+    await service.clock.runFor(900);
+    deepEqual(service.room.gateway, "a0");
+    await service.clock.runFor(500);
+    deepEqual(service.room.gateway, expectedName);
+  }
+});
+
 test("the room leaves an isolated site, and does not alternate between its gateways", async () => {
   const service = new FakeService(2, 1);
   await service.connectRoom();

@@ -130,7 +130,7 @@ test("the room leaves a gateway without relays at once, and a slow one every 10 
 test("stalled heartbeats prove a cut uplink at once only while the page sends media", () => {
   for (const [hasSentMedia, expectedTimeMs] of [
     [true, 500],
-    [false, 3200],
+    [false, 1400],
   ] as const) {
     const liveness = new Liveness(0);
     let nowMs = 0;

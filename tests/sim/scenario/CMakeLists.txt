@@ -37,19 +37,15 @@ listcast_add_scenario_test(webrtc-faults)
 listcast_add_scenario_test(shared-link-faults EXCLUDE P5 "C5 offered")
 listcast_add_scenario_test(stability/link-stall EXCLUDE P5 "P8 99.9%")
 listcast_add_scenario_test(stability/link-stall SEED 7 EXCLUDE P5 "P8 99.9%")
-add_test(NAME scenario.stability.failure-between-stalls COMMAND listcast-sim
-  --scenario ${PROJECT_SOURCE_DIR}/scenarios/stability/failure-between-stalls.json)
-add_test(NAME scenario.stability.site-loss-webrtc COMMAND listcast-sim
-  --scenario ${PROJECT_SOURCE_DIR}/scenarios/stability/site-loss-webrtc.json)
-set_tests_properties(scenario.stability.failure-between-stalls scenario.stability.site-loss-webrtc
-  PROPERTIES LABELS scenario)
-foreach(name failure-after-drain muted-uplink-cut)
+foreach(name failure-after-drain failure-between-stalls muted-uplink-cut site-loss-during-joins
+    site-loss-webrtc)
   add_test(NAME scenario.stability.${name} COMMAND listcast-sim
     --scenario ${PROJECT_SOURCE_DIR}/scenarios/stability/${name}.json)
+  set_tests_properties(scenario.stability.${name} PROPERTIES LABELS scenario)
 endforeach()
 # Known issues (docs/known-issues.md): the first check must fail, and no other one.
 set_tests_properties(scenario.stability.link-stall.seed_7 scenario.stability.failure-after-drain
-  scenario.stability.muted-uplink-cut PROPERTIES LABELS scenario
+  PROPERTIES LABELS scenario
   PASS_REGULAR_EXPRESSION "\"valid\":true,\"checks\":.{[^}]*\"status\":\"fail\""
   FAIL_REGULAR_EXPRESSION "},{[^}]*\"status\":\"[^p]|: FAIL")
 listcast_add_scenario_test(relays/failure-series --call-count 4)
