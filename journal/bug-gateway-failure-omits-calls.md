@@ -8,7 +8,9 @@
 
 **Options.** Taking any move as proof would list every call whenever only the monitor's path fails, because a busy gateway always has a browser that moves.
 
-**Open.** A node that is killed while it drains lists no call. Its last answer looks like that of a finished drain, so the monitor would have to wait for each browser to appear elsewhere.
+**A kill during a drain** listed no call, because the node's last answer looked like that of a drain that ended a moment later. A draining node that reports calls now promises to run for 2 s more (`exit_delay_s`), so an earlier outage is a failure, as is the end by `drain_timeout_s`.
+Waiting for each browser to appear elsewhere was rejected: it lists those that hang up, and misses those that fail over. A relay promises only from 3 s into its drain, since until then it also lists the calls that have moved; an earlier kill costs them a failover and has no row.
+`test_killed_drain.py` shows both. A monitored drain of a gateway ends up to 2.5 s later.
 
 **Tests.** `FailureListsTheCallsThatFoundNoOtherGateway` fails without the fix. `MoveOfAMinorityOfTheCallsProvesNoFailure` checks the bound.
 

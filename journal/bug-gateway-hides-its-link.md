@@ -7,7 +7,8 @@
 | After a stall of 0.15 s, a dead link was never listed. | Any `slow` verdict at a silence's start explained all of it. | A stall explains its own length and the 12 s of a reconnection, as between relays. Kernel drops explain as long as they last. |
 | A lossy link was neither listed nor stored if the admin port was unreachable, or the gateway drained or was removed. | The verdict waited without a deadline for the gateway's report of its own drops. | It is the link's once the polls have failed until that report was due, or the gateway was removed. A silence at that time still means a pause, whose report is awaited. |
 
-**Open (J22).** A `slow` verdict has only its longest delay, so after one stall of 0.5 s, short ones hide loss for as long as they extend it. The gateway would have to report when its last long stall was.
+**J22.** A `slow` verdict had only its longest delay, so after one stall of 0.5 s, short ones hid loss for as long as they extended it. It now has `last_stall_at`, and explains no later loss. A node of release 0.6.0 lacks the field, and is judged as before.
+`OneLongStallExplainsNoLaterLoss` was an expected failure.
 
 **Tests.** `ShortStallExplainsOnlyTheStartOfALinksSilence` and the three `LossOnALinkIsDecided...` fail without the fixes. `LossInASilenceAwaitsTheReportOfAStall` checks the exception.
 

@@ -8,8 +8,17 @@
 
 **Option.** Failing `/readyz` too would take every gateway out of a load balancer when all relays fail, although calls within one gateway still work.
 
-**Open.** It gets no verdict and no history row, so the tester's script still fails. A gateway that has had no browser sends no pings, and one that its browsers cannot reach has no evidence.
+**Verdicts.** That left the history without a row, and a cut from the browsers without any evidence. `IsolationDetector` now raises `unreachable` on two hops:
 
-**Test.** `GatewayWithoutRelaysIsNotReadyUntilOneAnswers`. Its earlier form, as an expected failure, showed the bug.
+| Hop | Evidence | Calls |
+|---|---|---|
+| `all_relay_links` | No answer to pings for 3 s. A monitor drops it unless some relay ran, or a failure of all relays would name every gateway. | Those present when the silence began |
+| `all_home_links` | Browsers of two hosts were exchanging media, fell silent within 1 s of the gateway's last datagram from any browser, and closed or were superseded 0.25 to 10 s later, which shows that they still ran. Not after a stall or a lack of relays. It is also `not-ready`. | Theirs |
+
+**Options.** Silence alone would name a gateway whose last two users close their laptops. Failed ICE of new connections misses a cut that includes TCP. The monitor's record of moves proves that browsers ran, but `status` asks no monitor.
+
+**Left.** A gateway that has had no browser sends no pings. A cut from browsers that are all on one host, or exchange no media, has no verdict. After a cut has healed, only a browser's arrival ends the verdict.
+
+**Tests.** `GatewayThatNoBrowserReachesIsReportedUntilOneDoes`, which was an expected failure, `GatewayWithoutRelaysHasAVerdictWithTheCallsThatLeftIt`, and `GatewayWithoutRelaysIsNotReadyUntilOneAnswers`. Its earlier form, as an expected failure, showed the bug.
 
 **Cost.** A few pings per second and thread while it is isolated.

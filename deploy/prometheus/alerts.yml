@@ -71,11 +71,13 @@ groups:
           summary: Gateway {{ $labels.gateway }} drops packets
       - alert: ListcastGatewayLinkFaulty
         # Unlike a relay, a monitor leaves out the links of a gateway that has failed.
-        expr: max by (kind) (listcast_monitor_verdicts{hop="gateway_link"}) > 0
+        expr: |
+          max by (kind) (listcast_monitor_verdicts{hop="gateway_link"}
+            or listcast_monitor_verdicts{kind="unreachable", hop=~"all_relay_links|all_home_links"}) > 0
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} links between gateways and relays have the verdict {{ $labels.kind }}"
+          summary: "{{ $value }} links of gateways have the verdict {{ $labels.kind }}"
       - alert: ListcastBrowserLinkLossHigh
         expr: |
           sum by (gateway, direction) (rate(listcast_gateway_home_link_lost_packets_total[5m]))

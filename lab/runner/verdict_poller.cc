@@ -13,7 +13,8 @@ constexpr Duration kPollInterval = 250ms;
 
 history::Hop to_hop(const telemetry::PublishedHop& hop, const ParticipantAddresses& addresses) {
   if (hop.hop_type == telemetry::HopType::kRelay ||
-      hop.hop_type == telemetry::HopType::kAllRelayLinks) {
+      hop.hop_type == telemetry::HopType::kAllRelayLinks ||
+      hop.hop_type == telemetry::HopType::kAllHomeLinks) {
     return {history::HopKind::kRelay, 0, hop.relay};
   }
   if (hop.hop_type == telemetry::HopType::kRelayLink) {

@@ -95,7 +95,9 @@ std::string describe_hop(const json& hop) {
     return fmt::format("link {} -> {}", get_text(hop, "from"), get_text(hop, "to"));
   }
   const std::string node = hop.at(hop.contains("gateway") ? "gateway" : "relay");
-  if (type == "all_relay_links") return "all links of relay " + node;
+  if (type == "all_home_links") return "all home links of gateway " + node;
+  if (type == "all_relay_links")
+    return (hop.contains("gateway") ? "all relay links of gateway " : "all links of relay ") + node;
   if (!hop.contains("member")) return fmt::format("{} {}", type, node);
   const std::string client = describe_member(hop, "member", "identity");
   if (type == "uplink") return fmt::format("uplink {} -> {}", client, node);

@@ -32,6 +32,11 @@ Incarnation get_incarnation(const client::ClientCore& core) {
   return {core.get_member_id().value_or(0), core.get_roster().version, core.get_roster().call_id};
 }
 
+telemetry::Hop get_member_hop(const client::ClientCore& core) {
+  return telemetry::Hop::for_client(CallId{core.get_roster().call_id},
+                                    MemberId{core.get_member_id().value_or(0)});
+}
+
 }  // namespace
 
 BrowserSession::BrowserSession(TimePoint open_time, CoreResources& resources,
@@ -87,6 +92,11 @@ void BrowserSession::handle_close(TimePoint now) {
 
 void BrowserSession::close_session() {
   if (state_ == State::kClosed) return;
+  if (state_ == State::kActive && is_member()) {
+    resources_.departures.push_back({get_member_hop(client_->core),
+                                     media_.get_ice_session().get_address(), get_datagram_time(),
+                                     now_});
+  }
   set_state(State::kClosed);
   state_time_ = now_;
   resources_.connections.cancel_reservation(*this);
@@ -257,14 +267,21 @@ void BrowserSession::update_record() {
   if (has_record_ && is_member()) send_record(client_->core.export_state());
 }
 
+TimePoint BrowserSession::get_datagram_time() {
+  TimePoint time;
+  for (const IceServer::Session* ice : {&media_.get_ice_session(), &uplink_.get_ice_session()}) {
+    if (ice->has_route()) time = std::max(time, ice->get_receive_time());
+  }
+  return time;
+}
+
 BrowserSample BrowserSession::take_sample(TimePoint now) {
   const client::ClientCore& core = client_->core;
   const IceServer::Session& ice = media_.get_ice_session();
   webrtc::PeerConnection& connection = media_.get_peer_connection();
   webrtc::Downlink& downlink = connection.get_downlink();
   return {
-      .member = telemetry::Hop::for_client(CallId{core.get_roster().call_id},
-                                           MemberId{core.get_member_id().value_or(0)}),
+      .member = get_member_hop(core),
       .address = ice.get_address(),
       .uplink = uplink_.get_peer_connection().get_uplink_loss(),
       .downlink = downlink.get_loss(),

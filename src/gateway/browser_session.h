@@ -44,6 +44,8 @@ class BrowserSession final : MediaConnection::Handler,
   }
   // Requires is_member.
   BrowserSample take_sample(TimePoint now);
+  // Returns when it last had an authentic datagram, or the clock's epoch.
+  TimePoint get_datagram_time();
   bool is_standby() const { return state_ == State::kStandby; }
 
  private:

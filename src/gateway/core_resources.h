@@ -10,6 +10,7 @@
 #include "gateway/health_monitor.h"
 #include "gateway/host.h"
 #include "gateway/ice_server.h"
+#include "gateway/isolation_detector.h"
 #include "gateway/near_site_monitor.h"
 #include "gateway/source_packet_cache.h"
 #include "gateway/timer_queue.h"
@@ -49,6 +50,8 @@ struct CoreResources {
   std::set<const BrowserSession*> cancelling_sessions;
   // The longest wait of a datagram in a socket, since the last telemetry sample.
   Duration max_read_delay{};
+  // Since the last telemetry sample.
+  std::vector<Departure> departures;
   uint64_t resumption_count = 0;
   std::map<std::string_view, uint64_t> error_counts;  // By code
 };

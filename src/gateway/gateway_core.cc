@@ -199,7 +199,7 @@ GatewayStatus GatewayCore::get_status() const {
       .overload = resources_->admission.find_overload(),
       .admits_joins =
           connection_share < 1 && !resources_->admission.check_request(RequestClass::kJoin, 0),
-      .is_isolated = resources_->health.is_isolated()};
+      .is_isolated = resources_->health.get_relay_silence() > IsolationDetector::kMinSilence};
   for (const auto& [id, session] : sessions_) {
     status.member_count += session->is_member();
     status.standby_count += session->is_standby();
@@ -211,8 +211,12 @@ CoreSample GatewayCore::take_sample(TimePoint now) {
   CoreSample sample{.packet_count = resources_->counters.received_packet_count +
                                     resources_->counters.sent_packet_count,
                     .max_delay = std::exchange(resources_->max_read_delay, {}),
-                    .limits_video = resources_->video.is_shedding()};
+                    .limits_video = resources_->video.is_shedding(),
+                    .connectivity = {.relay_silence = resources_->health.get_relay_silence(),
+                                     .departures = std::exchange(resources_->departures, {})}};
+  TimePoint& receive_time = sample.connectivity.browser_receive_time;
   for (const auto& [id, session] : sessions_) {
+    receive_time = std::max(receive_time, session->get_datagram_time());
     if (session->is_member()) sample.browsers.push_back(session->take_sample(now));
   }
   for (const auto& [name, call] : resources_->calls)

@@ -35,6 +35,7 @@ struct CoreSample {
   // The longest time that a datagram waited in a socket.
   Duration max_delay{};
   bool limits_video = false;
+  ConnectivitySample connectivity;
 };
 
 // The calls and browser sessions of one media thread. It has no socket, clock or thread.

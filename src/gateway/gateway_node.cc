@@ -33,8 +33,6 @@
 namespace listcast::gateway {
 namespace {
 
-// Spans a poll of the monitors, which would otherwise take the exit for a crash.
-constexpr Duration kMinDrainDuration = 2s;
 constexpr Duration kDrainPollInterval = 50ms;
 // Their clients resume at the gateway that they have, without a handshake.
 constexpr size_t kForwardedClosesPerPoll = 10;
@@ -84,7 +82,7 @@ class GatewayNode {
     admin_server_.add_route(http::Method::kGet, "/v1/status", [this](const http::HttpRequest&) {
       return http::make_json_response(describe_status(get_status()));
     });
-    add_telemetry_routes(admin_server_, telemetry_, [this] { return get_status(); });
+    add_telemetry_routes(admin_server_, telemetry_, drain_exit_, [this] { return get_status(); });
     admin_server_.add_route(http::Method::kPost, "/v1/drain", [this](const http::HttpRequest&) {
       request_drain();
       return http::make_json_response({{"draining", true}});
@@ -176,6 +174,7 @@ class GatewayNode {
       total.relay_send_failure_count += sample.gateway.relay_send_failure_count;
       total.max_delay = std::max(total.max_delay, sample.gateway.max_delay);
       total.limits_video |= sample.gateway.limits_video;
+      total.connectivity.merge_sample(sample.gateway.connectivity);
       unconfirmed_batch_count += sample.unconfirmed_batch_count;
       for (const BrowserSample& browser : sample.browsers)
         addresses.push_back(browsers.emplace_back(browser).address);
@@ -218,6 +217,7 @@ class GatewayNode {
   GatewayStatus get_status() const {
     GatewayStatus status = threads_.get_status();
     status.is_draining = is_draining_;
+    status.is_cut_off_from_browsers = telemetry_.get_status().is_cut_off_from_browsers;
     status.update_time = std::min(status.update_time, loop_time_.load());
     return status;
   }
@@ -234,7 +234,8 @@ class GatewayNode {
     stop_time_ = std::min(stop_time_, io::read_clock() + timeout);
     forwarding_end_time_ = io::read_clock() + LiveKitSignaling::kMigrationDelay;
     const size_t session_count = count_sessions();
-    if (session_count > 0) earliest_stop_time_ = io::read_clock() + kMinDrainDuration;
+    // The monitors would otherwise take the exit for a crash.
+    if (session_count > 0) drain_exit_.postpone_exit(io::read_clock());
     const auto pacer = std::make_shared<DrainPacer>(session_count, timeout);
     threads_.visit_threads(
         [&](MediaThread& thread) { thread.get_core().start_drain(io::read_clock(), pacer); });
@@ -247,8 +248,8 @@ class GatewayNode {
   }
 
   bool should_stop(TimePoint now) {
-    return now >= stop_time_ || (stop_time_ != kNever && now >= earliest_stop_time_ &&
-                                 count_sessions() == 0 && !sdk_service_.has_clients());
+    return now >= stop_time_ || (stop_time_ != kNever && count_sessions() == 0 &&
+                                 !sdk_service_.has_clients() && drain_exit_.try_exit(now));
   }
 
   void handle_signal() {
@@ -297,7 +298,7 @@ class GatewayNode {
   std::atomic<bool> is_draining_ = false;
   // kNever until a drain starts.
   TimePoint stop_time_ = kNever;
-  TimePoint earliest_stop_time_;
+  node::DrainExit drain_exit_;
   GatewayTelemetry telemetry_;
   node::InterfaceMonitor interface_monitor_;
   // InterfaceSample::confirmed_batch_size and reported_batch_size, as the sockets have them.

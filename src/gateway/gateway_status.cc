@@ -45,6 +45,8 @@ nlohmann::json describe_status(const GatewayStatus& status) {
   std::optional<std::string> problem = find_problem(status);
   // /readyz omits it, or a failure of all relays would take every gateway from a load balancer.
   if (!problem && status.is_isolated) problem = "no relay answers";
+  // Only a browser that comes can refute it.
+  if (!problem && status.is_cut_off_from_browsers) problem = "no browser reaches its media address";
   const GatewayConfig& config = *status.config;
   nlohmann::json description = {
       {"name", config.node.name},
@@ -52,7 +54,7 @@ nlohmann::json describe_status(const GatewayStatus& status) {
       {"ready", !problem},
       {"problem", problem ? nlohmann::json(*problem) : nullptr},
       {"draining", status.is_draining},
-      {"isolated", status.is_isolated},
+      {"isolated", status.is_isolated || status.is_cut_off_from_browsers},
       {"member_count", status.member_count},
       {"standby_count", status.standby_count},
       {"utilization", status.limit_utilization},

@@ -31,6 +31,8 @@ struct GatewayStatus {
   bool admits_joins = true;
   // No relay answers it.
   bool is_isolated = false;
+  // Only the status of the whole gateway has it.
+  bool is_cut_off_from_browsers = false;
   // When the thread made this copy. Of a gateway, the oldest.
   TimePoint update_time;
 };

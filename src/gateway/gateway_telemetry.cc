@@ -56,6 +56,7 @@ void GatewayTelemetry::add_round(TimePoint now, const GatewaySample& gateway,
   }
   for (const RelaySessionSample& session : relay_sessions)
     attribution_.sample_host_loss(now, session.hop, session.statistics, counters);
+  judge_isolation(now, gateway);
   remove_absent_browsers(now);
   report_counts(now);
   attribution_.finish_round(now);
@@ -72,7 +73,9 @@ void GatewayTelemetry::sample_browser(TimePoint now, Browser& browser,
   const bool is_heard =
       sample.silence < (is_idle ? kIdleSilenceTimeout : telemetry::kSampleInterval);
   const bool has_new_feedback = sample.downlink.packet_count != previous.downlink.packet_count;
-  if (sample.uplink.packet_count > previous.uplink.packet_count) {
+  const bool has_new_media = sample.uplink.packet_count > previous.uplink.packet_count;
+  if (has_new_media || has_new_feedback) browser.media_time = now;
+  if (has_new_media) {
     browser.may_lose_feedback = 2 * (sample.uplink.lost_count - previous.uplink.lost_count) >
                                 sample.uplink.packet_count - previous.uplink.packet_count;
   } else if (has_new_feedback) {
@@ -92,6 +95,32 @@ void GatewayTelemetry::sample_browser(TimePoint now, Browser& browser,
   attribution_.sample_link(now, sample.member,
                            {statistics, is_heard && !is_unanswered, sample.address},
                            status_.counters);
+}
+
+telemetry::CallSet GatewayTelemetry::collect_browser_calls() const {
+  telemetry::CallSet calls;
+  for (const auto& [member, browser] : browsers_) telemetry::insert_call(member.call, calls);
+  return calls;
+}
+
+void GatewayTelemetry::judge_isolation(TimePoint now, const GatewaySample& gateway) {
+  ConnectivitySample sample = gateway.connectivity;
+  // A browser without media is silent for seconds.
+  std::erase_if(sample.departures, [&](const Departure& departure) {
+    const auto entry = browsers_.find(departure.member);
+    return entry == browsers_.end() ||
+           entry->second.media_time < departure.receive_time - telemetry::kSampleInterval;
+  });
+  isolation_.add_round(now, sample, gateway.max_delay, collect_browser_calls());
+  if (const auto isolation = isolation_.find_relay_isolation(now)) {
+    attribution_.note_isolation(now, HopType::kAllRelayLinks, isolation->start_time,
+                                isolation->calls);
+  }
+  const auto isolation = isolation_.find_browser_isolation(now);
+  status_.is_cut_off_from_browsers = isolation.has_value();
+  if (isolation)
+    attribution_.note_isolation(now, HopType::kAllHomeLinks, isolation->start_time,
+                                isolation->calls);
 }
 
 void GatewayTelemetry::remove_absent_browsers(TimePoint now) {
@@ -126,6 +155,11 @@ telemetry::CallSet GatewayTelemetry::list_calls() const {
   telemetry::CallSet calls;
   attribution_.copy_calls(calls);
   return calls;
+}
+
+telemetry::CallSet GatewayTelemetry::list_current_calls() const {
+  const std::lock_guard lock(mutex_);
+  return collect_browser_calls();
 }
 
 std::vector<Connection> GatewayTelemetry::list_connections(TimePoint since) const {

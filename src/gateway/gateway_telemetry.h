@@ -6,6 +6,7 @@
 #include <span>
 
 #include "client/common/local_stream.h"
+#include "gateway/isolation_detector.h"
 #include "telemetry/attribution.h"
 #include "webrtc/counters.h"
 
@@ -53,6 +54,7 @@ struct GatewaySample {
   Duration max_delay{};
   // The gateway lacks the CPU time for all video.
   bool limits_video = false;
+  ConnectivitySample connectivity;
 };
 
 // A time in which a member's browser was connected to this gateway.
@@ -79,6 +81,7 @@ class GatewayTelemetry {
     TimePoint time;
     Duration max_delay{};
     telemetry::RelayCounters counters;
+    bool is_cut_off_from_browsers = false;
   };
 
   // Call it every telemetry::kSampleInterval.
@@ -88,7 +91,10 @@ class GatewayTelemetry {
 
   Status get_status() const;
   std::vector<telemetry::Verdict> list_verdicts(TimePoint now, TimePoint since = kNever) const;
+  // Includes those whose browsers have left in the last seconds.
   telemetry::CallSet list_calls() const;
+  // Returns the calls of the latest round's browsers.
+  telemetry::CallSet list_current_calls() const;
   // Returns the connections that started or ended at or after `since`.
   std::vector<Connection> list_connections(TimePoint since) const;
   std::vector<BrowserHops> list_hops(TimePoint now, CallId call) const;
@@ -98,6 +104,8 @@ class GatewayTelemetry {
     TimePoint start_time;
     TimePoint sample_time;
     BrowserSample sample;
+    // The latest round with its media or its feedback.
+    TimePoint media_time = TimePoint::min();
     // The previous round has sent it media.
     bool awaits_feedback = false;
     // Its uplink has lost most of the latest media, and so probably its feedback too.
@@ -107,6 +115,8 @@ class GatewayTelemetry {
   };
 
   void sample_browser(TimePoint now, Browser& browser, const BrowserSample& previous);
+  telemetry::CallSet collect_browser_calls() const;
+  void judge_isolation(TimePoint now, const GatewaySample& gateway);
   void remove_absent_browsers(TimePoint now);
   void report_counts(TimePoint now);
 
@@ -115,6 +125,7 @@ class GatewayTelemetry {
   telemetry::Attribution attribution_{kNoRelay, /*gap_delay=*/1200ms};
   // Of all browsers together.
   link::SendDropCounts send_drops_;
+  IsolationDetector isolation_;
   Status status_;
   telemetry::RelayCounters reported_counters_;
   std::map<telemetry::Hop, Browser> browsers_;

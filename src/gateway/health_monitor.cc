@@ -16,7 +16,6 @@ constexpr uint32_t kNoRelayTickCount = 3;
 constexpr Duration kMaxAnswerAge = 150ms;
 // In a longer outage, a search is repeated every second.
 constexpr uint32_t kSlowSearchTickCount = 10;
-constexpr uint32_t kIsolationTickCount = 30;
 // Above a jitter buffer's usual depth.
 constexpr Duration kMaxDelay = 150ms;
 // One stall causes two late ticks in a row, which is not enough.
@@ -66,10 +65,6 @@ void HealthMonitor::send_pings(const GatewayConfig& config) {
   if (relay_) return port_->send_datagram(*relay_, ping);
   for (const SocketAddress& relay : sample_relays(config.topology->get_config(), random_))
     port_->send_datagram(relay, ping);
-}
-
-bool HealthMonitor::is_isolated() const {
-  return unanswered_tick_count_ > kIsolationTickCount;
 }
 
 Health HealthMonitor::get_health(TimePoint now) const {

@@ -23,8 +23,8 @@ class HealthMonitor {
   void handle_tick(TimePoint now, const GatewayConfig& config, bool has_browsers);
 
   Health get_health(TimePoint now) const;
-  // Whether no relay has answered for as long as a link needs to count as dead.
-  bool is_isolated() const;
+  // Returns for how long no relay has answered.
+  Duration get_relay_silence() const { return unanswered_tick_count_ * kTickInterval; }
 
  private:
   void measure_delay(TimePoint now);

@@ -262,7 +262,8 @@ ThreadSample MediaThread::take_sample(TimePoint now) {
            .send_failure_count = socket_.get_statistics().send_overflow_count,
            .relay_send_failure_count = port_send_failure_count_,
            .max_delay = sample.max_delay,
-           .limits_video = sample.limits_video},
+           .limits_video = sample.limits_video,
+           .connectivity = std::move(sample.connectivity)},
           unconfirmed_batch_count};
 }
 

@@ -32,17 +32,22 @@ json format_streams(TimePoint now, std::span<const client::LocalStream> streams)
 
 class TelemetryApi {
  public:
-  TelemetryApi(const GatewayTelemetry& telemetry, std::function<GatewayStatus()> get_status)
-      : telemetry_(telemetry), get_status_(std::move(get_status)) {}
+  TelemetryApi(const GatewayTelemetry& telemetry, node::DrainExit& drain_exit,
+               std::function<GatewayStatus()> get_status)
+      : telemetry_(telemetry), drain_exit_(drain_exit), get_status_(std::move(get_status)) {}
 
   json list_verdicts(const HttpRequest& request) const {
     json response = format_verdicts(request, "verdicts", kNever);
     response["process_started_at"] = telemetry::to_unix_seconds(start_time_);
     response["uptime_s"] = to_seconds(io::read_clock() - monotonic_start_time_);
-    response["draining"] = get_status_().is_draining;
-    if (request.get_integer_parameter("calls", 1, 0) == 1) {
-      response["call_ids"] = telemetry::format_call_ids(telemetry_.list_calls());
-    }
+    const bool is_draining = get_status_().is_draining;
+    response["draining"] = is_draining;
+    if (request.get_integer_parameter("calls", 1, 0) == 0) return response;
+    const telemetry::CallSet calls =
+        is_draining ? telemetry_.list_current_calls() : telemetry_.list_calls();
+    response["call_ids"] = telemetry::format_call_ids(calls);
+    if (is_draining && !calls.empty())
+      response["exit_delay_s"] = to_seconds(drain_exit_.postpone_exit(io::read_clock()));
     return response;
   }
 
@@ -111,6 +116,7 @@ class TelemetryApi {
   }
 
   const GatewayTelemetry& telemetry_;
+  node::DrainExit& drain_exit_;
   const std::function<GatewayStatus()> get_status_;
   const WallTime start_time_ = io::read_wall_clock();
   const TimePoint monotonic_start_time_ = io::read_clock();
@@ -119,8 +125,8 @@ class TelemetryApi {
 }  // namespace
 
 void add_telemetry_routes(admin::AdminServer& server, const GatewayTelemetry& telemetry,
-                          std::function<GatewayStatus()> get_status) {
-  const auto api = std::make_shared<TelemetryApi>(telemetry, std::move(get_status));
+                          node::DrainExit& drain_exit, std::function<GatewayStatus()> get_status) {
+  const auto api = std::make_shared<TelemetryApi>(telemetry, drain_exit, std::move(get_status));
   for (const auto& route : {std::pair("/v1/verdicts", &TelemetryApi::list_verdicts),
                             std::pair("/v1/events", &TelemetryApi::list_events),
                             std::pair("/v1/traces", &TelemetryApi::list_traces)}) {
@@ -151,7 +157,8 @@ void write_telemetry_metrics(const GatewayTelemetry& telemetry, const std::strin
   for (const telemetry::Verdict& verdict : telemetry.list_verdicts(io::read_clock())) {
     const telemetry::HopType type = verdict.key.hop.type;
     ++counts[{telemetry::kVerdictKindNames[to_integer(verdict.key.kind)],
-              is_client_hop(type) ? telemetry::kHopTypeNames[to_integer(type)] : "gateway"}];
+              type == telemetry::HopType::kRelay ? "gateway"
+                                                 : telemetry::kHopTypeNames[to_integer(type)]}];
   }
   for (const auto& [key, count] : counts) {
     writer.add_gauge("listcast_gateway_verdicts", "Active verdicts.", count,

@@ -4,12 +4,13 @@
 #include "admin/admin_server.h"
 #include "gateway/gateway_status.h"
 #include "gateway/gateway_telemetry.h"
+#include "node/drain_exit.h"
 
 namespace listcast::gateway {
 
-// `telemetry` outlives `server`. `get_status` is thread-safe.
+// `telemetry` and `drain_exit` outlive `server`. `get_status` is thread-safe.
 void add_telemetry_routes(admin::AdminServer& server, const GatewayTelemetry& telemetry,
-                          std::function<GatewayStatus()> get_status);
+                          node::DrainExit& drain_exit, std::function<GatewayStatus()> get_status);
 
 void write_telemetry_metrics(const GatewayTelemetry& telemetry, const std::string& gateway_name,
                              admin::MetricsWriter& writer);

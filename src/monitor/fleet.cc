@@ -27,6 +27,8 @@ constexpr size_t kMaxUndecidedEventCount = 50'000;
 constexpr Duration kRemovedNodeRetention = 10min;
 // A failure is not refuted after its relay has answered for this long.
 constexpr double kRefutationSeconds = 3 * kReconnectSeconds;
+// A gateway hears a relay within this time after the relay's start.
+constexpr double kPingAnswerSeconds = 2;
 
 size_t get_verdict_share(size_t relay_count) {
   return std::min(kVerdictBudget / relay_count + 1, kMaxRelayVerdictLimit);
@@ -199,8 +201,19 @@ std::optional<Cause> Fleet::explain_congestion(const json& event) const {
   return cause;
 }
 
+// A gateway's links are at fault only if a relay could have answered its pings.
+Cause Fleet::explain_gateway_isolation(const json& event) const {
+  const double time = event.at("last_seen_at").get<double>() - kPingAnswerSeconds;
+  const bool has_relay = std::ranges::any_of(access_.config.relays, [&](const auto& relay) {
+    return get_poller(relay.name).was_running(time);
+  });
+  return has_relay ? Cause::kOther : Cause::kRelay;
+}
+
 std::optional<Cause> Fleet::explain_browser_event(json& event) const {
   json& hop = event.at("hop");
+  if (hop.at("type") == "all_relay_links" && hop.contains("gateway"))
+    return explain_gateway_isolation(event);
   const bool is_gateway_link = hop.at("type") == "gateway_link";
   const std::optional<std::string> gateway =
       is_gateway_link ? hop.at("gateway").get<std::string>()

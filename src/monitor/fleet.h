@@ -75,6 +75,7 @@ class Fleet {
   // For a relay's `event` about the attachment of a browser's member, names the gateway link and
   // returns kOther, or returns that the gateway is or may be the cause. Otherwise returns nothing.
   std::optional<Cause> explain_browser_event(nlohmann::json& event) const;
+  Cause explain_gateway_isolation(const nlohmann::json& event) const;
 
   ClusterAccess access_;
   std::shared_ptr<SharedObservations> shared_;

@@ -14,6 +14,8 @@ constexpr size_t kMaxEntryCount = 64;
 const double kSampleSeconds = to_seconds(telemetry::kSampleInterval);
 // Between two polls of a distant relay, while the monitor runs.
 constexpr double kMaxPollGapSeconds = 3;
+// A poll of a running node, with its handshakes, reaches the node within this time.
+constexpr double kMaxPollDurationSeconds = 0.6;
 // The nodes that return together with a relay have been read within this time.
 constexpr double kSettlingSeconds = 3;
 
@@ -60,11 +62,14 @@ Outage& OutageLog::open_outage(double started_at) {
   if (has_open_outage()) return outages_.back();
   if (outages_.size() == kMaxEntryCount) outages_.pop_front();
   if (!last_answer_) return outages_.emplace_back(Outage{.started_at = started_at});
+  const bool interrupts_drain = started_at + kMaxPollDurationSeconds <
+                                last_answer_->request.start + last_answer_->exit_delay_s;
   return outages_.emplace_back(
       Outage{.last_answer_at = last_answer_->request.start,
              .started_at = started_at,
              .is_start_observed = started_at - last_answer_->request.start <= kMaxPollGapSeconds,
-             .is_planned = last_answer_->is_draining,
+             .is_planned = last_answer_->is_draining && !interrupts_drain,
+             .interrupts_drain = interrupts_drain,
              .calls = last_answer_->calls});
 }
 
@@ -126,13 +131,14 @@ void OutageLog::record_rejection(double now) {
   close_outage(now);
 }
 
-void OutageLog::record_slowdown(const Period& period, double max_delay_s, bool has_kernel_drops) {
+void OutageLog::record_slowdown(const Period& period, double max_delay_s, bool has_kernel_drops,
+                                std::optional<double> last_stall_at) {
   std::erase_if(slowdowns_, [&](const Slowdown& slowdown) {
     return slowdown.has_kernel_drops == has_kernel_drops &&
            std::abs(slowdown.period.start - period.start) <= kToleranceSeconds;
   });
   if (slowdowns_.size() == kMaxEntryCount) slowdowns_.pop_front();
-  slowdowns_.push_back({period, max_delay_s, has_kernel_drops});
+  slowdowns_.push_back({period, max_delay_s, has_kernel_drops, last_stall_at.value_or(period.end)});
 }
 
 void OutageLog::record_removal(double now, bool is_running) {
@@ -151,7 +157,8 @@ bool OutageLog::is_settled(const Outage& outage) const {
 
 bool OutageLog::has_stall(double time, double min_delay_s) const {
   return std::ranges::any_of(slowdowns_, [&](const Slowdown& slowdown) {
-    return slowdown.max_delay_s >= min_delay_s && is_within(time, slowdown.period);
+    return slowdown.max_delay_s >= min_delay_s &&
+           is_within(time, {slowdown.period.start, slowdown.last_stall_at});
   });
 }
 
@@ -202,7 +209,7 @@ void OutageLog::review_outage(Outage& outage) {
   const double latest_drain_at =
       std::min(get_end(outage), evidence.silence ? evidence.silence->start + kToleranceSeconds
                                                  : outage.started_at + kReconnectSeconds);
-  if (outage.may_interrupt_calls() &&
+  if (outage.may_interrupt_calls() && !outage.interrupts_drain &&
       links_.has_drain(name_, {outage.last_answer_at, latest_drain_at})) {
     outage.is_planned = outage.has_changed = true;
     outage.is_refuted |= is_confirmed;
@@ -406,11 +413,21 @@ Cause OutageLog::explain_disruption(double time, bool is_loss) {
     const Cause cause = explain_unobserved_failover(outage, time);
     if (cause == Cause::kRelay || (cause == Cause::kUndecided && !is_overdue)) return cause;
   }
+  if (has_stall(time, kSampleSeconds)) return Cause::kRelay;
   for (const Slowdown& slowdown : slowdowns_) {
-    const bool may_drop = slowdown.has_kernel_drops || slowdown.max_delay_s >= kSampleSeconds;
-    if ((may_drop || !is_loss) && is_within(time, slowdown.period)) return Cause::kRelay;
+    if ((slowdown.has_kernel_drops || !is_loss) && is_within(time, slowdown.period))
+      return Cause::kRelay;
   }
   return settled_at_ > deadline || is_overdue ? Cause::kOther : Cause::kUndecided;
+}
+
+bool OutageLog::was_running(double time) const {
+  const auto is_absence = [&](const Outage& outage) {
+    return !outage.is_heard && time > outage.last_answer_at && time < get_end(outage);
+  };
+  const bool is_observed = has_open_outage() || (last_answer_ && last_answer_->request.end >= time);
+  return is_observed && std::ranges::none_of(outages_, is_absence) &&
+         !has_stall(time, kSampleSeconds);
 }
 
 const Outage* OutageLog::find_current_outage() const {

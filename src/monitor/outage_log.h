@@ -21,6 +21,8 @@ struct PollAnswer {
   std::vector<CallId> calls;  // Whose media it carries
   // False for a gateway, and for the only relay of a cluster.
   bool has_neighbors = true;
+  // It drains, but has promised to run for this long, because `calls` have not left it.
+  double exit_delay_s = 0;
 };
 
 // A time in which a relay did not answer the monitor, or was restarted.
@@ -33,6 +35,8 @@ struct Outage {
   bool is_start_observed = false;
   // The relay was draining, according to its last answer or to a neighbor.
   bool is_planned = false;
+  // It began before the relay could have completed its drain.
+  bool interrupts_drain = false;
   std::vector<CallId> calls;  // Of the last answer
   std::string error;
   size_t failed_poll_count = 0;
@@ -84,8 +88,10 @@ class OutageLog {
   void record_failure(double request_at, const std::string& error, bool is_port_closed);
   // Ends the current outage of a node that answers, but rejects the poll.
   void record_rejection(double now);
-  // Takes the node's own `slow` verdict, or a gateway's `loss` verdict.
-  void record_slowdown(const Period& period, double max_delay_s, bool has_kernel_drops = false);
+  // Takes the node's own `slow` verdict, or a gateway's `loss` verdict. Only short delays follow
+  // `last_stall_at`.
+  void record_slowdown(const Period& period, double max_delay_s, bool has_kernel_drops = false,
+                       std::optional<double> last_stall_at = {});
   // Ends the current outage of a relay that has left the cluster file. `is_running` says that it
   // has answered on another port since its polls failed.
   void record_removal(double now, bool is_running = false);
@@ -101,6 +107,8 @@ class OutageLog {
   // slowdown at its start can explain.
   bool outlasts_slowdowns(const Period& silence) const;
 
+  // Whether the relay is known to have run at `time`, without a stall.
+  bool was_running(double time) const;
   // Returns null unless the relay has failed its last two polls.
   const Outage* find_current_outage() const;
   // Returns the current outage and those that changed since the previous call. Only a changed
@@ -113,6 +121,7 @@ class OutageLog {
     Period period;
     double max_delay_s = 0;
     bool has_kernel_drops = false;
+    double last_stall_at = 0;
   };
 
   bool has_open_outage() const { return !outages_.empty() && !outages_.back().ended_at; }

@@ -97,6 +97,10 @@ json RelayPoller::fetch_events(const std::string& key, const admin::QueryParamet
     for (const char* field : {"started_at", "last_seen_at"}) {
       event[field] = event.at(field).get<double>() + clock_offset;
     }
+    std::optional<double> last_stall_at;
+    if (event.contains("last_stall_at"))
+      last_stall_at = event["last_stall_at"].get<double>() + clock_offset;
+    event.erase("last_stall_at");
     if (is_link_silence(event)) {
       shared_->links.record_silence(name_, event["hop"]["from"],
                                     {event["started_at"], event["last_seen_at"]},
@@ -109,7 +113,8 @@ json RelayPoller::fetch_events(const std::string& key, const admin::QueryParamet
     if (!is_slow && !is_gateway_loss) continue;
     const std::lock_guard lock(mutex_);
     outages_.record_slowdown({event["started_at"], event["last_seen_at"]},
-                             event.value("delay_ms", 0.0) / 1000, has_kernel_drops(event));
+                             event.value("delay_ms", 0.0) / 1000, has_kernel_drops(event),
+                             last_stall_at);
   }
   return response;
 }
@@ -121,7 +126,8 @@ void RelayPoller::poll_verdicts() {
       fetch_events("verdicts", {{"limit", std::to_string(verdict_limit_)}, {"calls", "1"}});
   PollAnswer answer{.request = {request_at, read_unix_seconds()},
                     .process_id = response.value("process_started_at", 0.0),
-                    .is_draining = response.value("draining", false)};
+                    .is_draining = response.value("draining", false),
+                    .exit_delay_s = response.value("exit_delay_s", 0.0)};
   // Without `uptime_s`, a step of the node's wall clock shifts the result.
   answer.process_started_at =
       answer.request.end -
@@ -242,6 +248,11 @@ RelayReport RelayPoller::get_report() const {
 std::vector<InboundLink> RelayPoller::list_links() const {
   const std::lock_guard lock(mutex_);
   return outages_.find_current_outage() != nullptr ? std::vector<InboundLink>() : links_;
+}
+
+bool RelayPoller::was_running(double time) const {
+  const std::lock_guard lock(mutex_);
+  return outages_.was_running(time);
 }
 
 bool RelayPoller::carries_call(CallId call) const {

@@ -80,6 +80,8 @@ class RelayPoller {
   std::vector<InboundLink> list_links() const;
   // Whether it is an unreachable gateway whose browsers' moves show that it has failed.
   bool have_browsers_left() const;
+  // See OutageLog::was_running.
+  bool was_running(double time) const;
   // Whether its last answer lists `call`.
   bool carries_call(CallId call) const;
   // Returns the verdicts of the relay's last answer until that expires, and its current outage.

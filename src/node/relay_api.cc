@@ -91,6 +91,8 @@ class RelayApi {
     response["draining"] = access_.is_draining();
     response["neighbor_drain_ages_s"] = format_drain_ages(snapshot, telemetry::kReconnectTimeout);
     if (lists_calls) response["call_ids"] = telemetry::format_call_ids(calls);
+    if (const Duration delay = calls.empty() ? 0s : access_.postpone_exit(); delay > 0s)
+      response["exit_delay_s"] = to_seconds(delay);
     return response;
   }
 

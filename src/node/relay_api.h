@@ -54,6 +54,8 @@ struct RelayAccess {
   };
   // Returns the stored cluster file that the relay follows, signed, or nothing.
   std::function<std::string()> sign_followed_config = [] { return std::string(); };
+  // Calls DrainExit::postpone_exit if the relay's calls outlast its drain notice. Otherwise zero.
+  std::function<Duration()> postpone_exit = [] { return Duration(); };
 };
 
 // Starts the relay's HTTP API (docs/monitoring-api.md). Destroy it before the threads stop.

@@ -12,6 +12,7 @@
 #include "io/clock.h"
 #include "io/event_loop.h"
 #include "io/signal_reader.h"
+#include "node/drain_exit.h"
 #include "node/relay_thread_pool.h"
 #include "node/version_warning.h"
 
@@ -46,37 +47,37 @@ class RelayNode {
       : options_(options), config_(load_config(options)) {
     const cluster::RelayNode& node = get_own_node(options_, config_);
     pool_.emplace(node, config_, [this] { loop_.post([this] { pool_->sample_interfaces(); }); });
-    api_ = start_relay_api(node.admin_address.get_listen_address(), config_.keys.admin,
-                           {node.id,
-                            [this] {
-                              const std::lock_guard lock(config_mutex_);
-                              return config_.topology;
-                            },
-                            [this](const RelayThreadVisitor& visitor) {
-                              pool_->visit_threads([&](RelayThread& thread) {
-                                visitor(thread.get_core().get_telemetry(), thread.get_status());
-                              });
-                            },
-                            [this] { return is_draining_.load(); }, [this] { start_drain(); },
-                            [this] {
-                              const std::lock_guard lock(config_mutex_);
-                              return cluster::compute_fingerprint(config_.keys,
-                                                                  cluster::KeyRole::kRelay);
-                            },
-                            [this] { return pool_->get_host_status(); },
-                            [this] {
-                              const std::lock_guard lock(config_mutex_);
-                              return former_relays_;
-                            },
-                            [this](CallId call) { return list_attachments(call); },
-                            [this] { return sign_followed_config(); }});
+    api_ = start_relay_api(
+        node.admin_address.get_listen_address(), config_.keys.admin,
+        {node.id,
+         [this] {
+           const std::lock_guard lock(config_mutex_);
+           return config_.topology;
+         },
+         [this](const RelayThreadVisitor& visitor) {
+           pool_->visit_threads([&](RelayThread& thread) {
+             visitor(thread.get_core().get_telemetry(), thread.get_status());
+           });
+         },
+         [this] { return is_draining_.load(); }, [this] { start_drain(); },
+         [this] {
+           const std::lock_guard lock(config_mutex_);
+           return cluster::compute_fingerprint(config_.keys, cluster::KeyRole::kRelay);
+         },
+         [this] { return pool_->get_host_status(); },
+         [this] {
+           const std::lock_guard lock(config_mutex_);
+           return former_relays_;
+         },
+         [this](CallId call) { return list_attachments(call); },
+         [this] { return sign_followed_config(); }, [this] { return postpone_exit(); }});
     loop_.add_reader(signals_.get_descriptor(), [this] { handle_signal(); });
     spdlog::info("relay {} (id {}) serves clients on {}", node.name, to_integer(node.id),
                  node.client_address.get_listen_address().to_string());
   }
 
   void run() {
-    while (is_running_ && !(is_draining_ && pool_->is_drained())) {
+    while (is_running_ && !has_drain_ended(io::read_clock())) {
       loop_.run_once(io::read_clock() +
                      (is_draining_ ? kDrainPollInterval : kVersionCheckInterval));
       check_peer_versions(io::read_clock());
@@ -128,8 +129,23 @@ class RelayNode {
   void start_drain() {
     if (is_draining_.exchange(true)) return;
     spdlog::info("relay {} drains", options_.name);
+    drain_time_ = io::read_clock();
     pool_->start_drain();
     loop_.post([] {});
+  }
+
+  bool has_drain_ended(TimePoint now) {
+    if (!is_draining_ || !pool_->is_drained()) return false;
+    return now - config_.topology->get_config().relay.drain_timeout >= drain_time_.load() ||
+           drain_exit_.try_exit(now);
+  }
+
+  // Until their probes have expired, the relay still lists the calls that have obeyed its notice.
+  Duration postpone_exit() {
+    const TimePoint now = io::read_clock();
+    if (now - telemetry::kProbeEvidenceTimeout < drain_time_.load() || pool_->is_drained())
+      return {};
+    return drain_exit_.postpone_exit(now);
   }
 
   void reload_config() {
@@ -159,6 +175,8 @@ class RelayNode {
   relay::RelayConfig config_;
   telemetry::FormerRelays former_relays_;
   std::atomic<bool> is_draining_ = false;
+  std::atomic<TimePoint> drain_time_ = kNever;
+  DrainExit drain_exit_;
   bool is_running_ = true;
   TimePoint version_check_time_;
   VersionWarning version_warning_;

@@ -166,6 +166,8 @@ json ApiFormat::format_event(const Verdict& verdict) const {
   }
   if (verdict.key.kind == VerdictKind::kSlow) {
     event["delay_ms"] = std::lround(to_milliseconds(verdict.detail.max_delay));
+    if (const std::optional<TimePoint> time = verdict.detail.stall_time)
+      event["last_stall_at"] = to_unix_seconds(wall_time_ - (now_ - *time));
   } else if (verdict.key.kind != VerdictKind::kUnreachable) {
     event["loss_percent"] = to_percent(verdict.detail.total.count.get_ratio());
     event["evidence"] = format_evidence(verdict, gateway_name_.empty());

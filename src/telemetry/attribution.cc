@@ -146,6 +146,12 @@ void Attribution::note_load_limit(TimePoint now) {
   delay_meter_.mark_round_as_slow();
 }
 
+void Attribution::note_isolation(TimePoint now, HopType links, TimePoint start_time,
+                                 const CallSet& calls) {
+  verdicts_.extend_episode(now, {VerdictKind::kUnreachable, {links, relay_}}, {start_time, now})
+      ->calls = calls;
+}
+
 LinkMeter Attribution::create_meter(TimePoint now, const Hop& hop) const {
   const size_t reason = to_integer(get_overflow_reason(hop));
   return LinkMeter(
@@ -414,6 +420,7 @@ void Attribution::judge_relay_delay(TimePoint now, Duration max_delay) {
         verdicts_.extend_episode(now, {VerdictKind::kSlow, {type, relay_}},
                                  {slowdown->time - slowdown->delay, slowdown->time});
     detail->max_delay = std::max(detail->max_delay, slowdown->delay);
+    if (slowdown->delay >= kSampleInterval) detail->stall_time = slowdown->time;
     if (slowdown->time == now) calls_.copy_calls(detail->calls);
   }
 }

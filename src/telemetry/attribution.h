@@ -57,6 +57,8 @@ class Attribution {
   void note_misdirected_datagram(TimePoint now) { misdirection_time_ = now; }
   // The node keeps its delay short only by limiting its input, so this round counts as slow.
   void note_load_limit(TimePoint now);
+  // Raises or extends the `unreachable` verdict on `links`: kAllRelayLinks or kAllHomeLinks.
+  void note_isolation(TimePoint now, HopType links, TimePoint start_time, const CallSet& calls);
   // Judges the relay itself, and ends the verdicts that no longer hold.
   void finish_round(TimePoint now);
 

@@ -53,6 +53,8 @@ struct VerdictDetail {
   Evidence peak;         // The window with the most lost packets
   Evidence total;        // The verdict's whole period
   Duration max_delay{};  // For kSlow
+  // For kSlow: the end of its latest delay of kSampleInterval or more.
+  std::optional<TimePoint> stall_time;
   // For kClientQueue: the longest delays in the client's uplink and downlink during the drops.
   std::pair<Duration, Duration> max_queue_delays;
   SocketAddress client_address;  // For a client's hop

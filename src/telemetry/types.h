@@ -132,12 +132,15 @@ enum class HopType : uint8_t {
   kRelay,
   kRelayLink,
   kDownlink,
-  // Only verdicts name these two: a relay's queue to one client, and all its relay links together.
+  // Only verdicts name these: a relay's queue to one client, all its relay links together, and all
+  // home links of a gateway.
   kClientQueue,
   kAllRelayLinks,
+  kAllHomeLinks,
 };
-inline constexpr std::array<std::string_view, 6> kHopTypeNames = {
-    "uplink", "relay", "relay_link", "downlink", "client_queue", "all_relay_links"};
+inline constexpr std::array<std::string_view, 7> kHopTypeNames = {
+    "uplink",       "relay",           "relay_link",    "downlink",
+    "client_queue", "all_relay_links", "all_home_links"};
 
 constexpr bool is_client_hop(HopType type) {
   return type == HopType::kUplink || type == HopType::kDownlink || type == HopType::kClientQueue;

@@ -10,6 +10,8 @@ export type Hop =
   | { type: "relay_link"; from: string; to: string }
   | { type: "relay"; relay: string }
   | { type: "all_relay_links"; relay: string }
+  | { type: "all_relay_links"; gateway: string }
+  | { type: "all_home_links"; gateway: string }
   | { type: "unknown" }
   | { type: "directory" }
   | { type: "gateway"; gateway: string }

@@ -25,7 +25,8 @@ function HopName({ hop }: { hop: Hop }) {
   }
   const node = "gateway" in hop ? <GatewayLink name={hop.gateway} /> : <RelayLink name={hop.relay} />;
   if (hop.type === "relay" || hop.type === "gateway") return <>{hop.type} {node}</>;
-  if (hop.type === "all_relay_links") return <>all links of relay {node}</>;
+  if (hop.type === "all_home_links") return <>all home links of gateway {node}</>;
+  if (hop.type === "all_relay_links") return <>{"gateway" in hop ? "all relay links of gateway" : "all links of relay"} {node}</>;
   const client = <bdi>{hop.identity ?? `member ${hop.member}`}</bdi>;
   if (hop.type === "uplink") return <>uplink {client} → {node}</>;
   return <>{hop.type === "client_queue" ? "queue" : "downlink"} {node} → {client}</>;

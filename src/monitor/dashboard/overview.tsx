@@ -47,7 +47,7 @@ function Tiles({ health, summary }: { health: Health; summary: Sites }) {
 
 function RelayPanel({ summary: { sites }, verdicts }: { summary: Sites; verdicts: Event[] }) {
   const relayVerdicts = groupItems(verdicts, ({ hop }) =>
-    hop.type === "relay" || hop.type === "all_relay_links" ? hop.relay : "");
+    hop.type === "relay" || (hop.type === "all_relay_links" && "relay" in hop) ? hop.relay : "");
   const peakRate = Math.max(1, ...sites.flatMap((site) => site.relays.map((relay) => relay.packets_per_s)));
   const rows = sites.map((site) => site.relays.map(({ name, state, packets_per_s: rate }): CellData => {
     const kinds = relayVerdicts.get(name)?.map(({ kind }) => kind) ?? [];

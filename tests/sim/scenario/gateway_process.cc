@@ -176,7 +176,8 @@ void GatewayProcess::sample_telemetry() {
       read_clock(),
       {.packet_count = counters.received_packet_count + counters.sent_packet_count,
        .max_delay = sample.max_delay,
-       .limits_video = sample.limits_video},
+       .limits_video = sample.limits_video,
+       .connectivity = sample.connectivity},
       sample.browsers, sample.relay_sessions);
   post_input(telemetry::kSampleInterval, [this] { sample_telemetry(); });
 }

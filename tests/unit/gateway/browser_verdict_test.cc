@@ -45,8 +45,9 @@ class BrowserVerdictTest : public GatewayFixture {
       run_for(telemetry::kSampleInterval);
       for (size_t index = 0; index < gateways_.size(); ++index) {
         const CoreSample sample = gateways_[index].get_core().take_sample(now());
-        telemetries_[index].add_round(now(), {.packet_count = sample.packet_count}, sample.browsers,
-                                      sample.relay_sessions);
+        telemetries_[index].add_round(
+            now(), {.packet_count = sample.packet_count, .connectivity = sample.connectivity},
+            sample.browsers, sample.relay_sessions);
       }
     }
   }
@@ -134,16 +135,45 @@ TEST_P(BrowserVerdictTest, GatewayWithoutRelaysIsNotReadyUntilOneAnswers) {
   EXPECT_TRUE(is_first_gateway_ready());
 }
 
-TEST_P(BrowserVerdictTest, KnownIssueGatewayThatNoBrowserReachesIsReported) {
+TEST_P(BrowserVerdictTest, GatewayWithoutRelaysHasAVerdictWithTheCallsThatLeftIt) {
   start_browsers();
-  drop_datagrams([](const Datagram& datagram) {
-    return datagram.source.get_ipv4() >= kFirstBrowserHost &&
+  drop_datagrams([&](const Datagram& datagram) {
+    const auto [low, high] =
+        std::minmax({datagram.source.get_ipv4(), datagram.destination.get_ipv4()});
+    return high == kFirstGatewayHost && low != high;
+  });
+  sample_for(kAttributionTimeout);
+  ASSERT_EQ(gateways_[1].get_core().get_status().member_count, 2);
+  EXPECT_THAT(list_verdicts(),
+              ElementsAre(Pair(VerdictKind::kUnreachable, HopType::kAllRelayLinks)));
+  EXPECT_EQ(telemetries_[0].list_verdicts(now()).at(0).detail.calls.size(), 1);
+}
+
+TEST_P(BrowserVerdictTest, GatewayThatNoBrowserReachesIsReportedUntilOneDoes) {
+  start_browsers();
+  bool is_cut = true;
+  drop_datagrams([&](const Datagram& datagram) {
+    return is_cut && datagram.source.get_ipv4() >= kFirstBrowserHost &&
            datagram.destination.get_ipv4() == kFirstGatewayHost;
   });
   sample_for(kAttributionTimeout);
   ASSERT_EQ(gateways_[1].get_core().get_status().member_count, 2);
-  testing::expect_known_issue(
-      [&] { EXPECT_TRUE(!is_first_gateway_ready() || !list_verdicts().empty()); });
+  EXPECT_THAT(list_verdicts(),
+              ElementsAre(Pair(VerdictKind::kUnreachable, HopType::kAllHomeLinks)));
+  EXPECT_EQ(telemetries_[0].list_verdicts(now()).at(0).detail.calls.size(), 1);
+  EXPECT_TRUE(telemetries_[0].get_status().is_cut_off_from_browsers);
+  is_cut = false;
+  add_browser(0);
+  sample_for(4s);
+  EXPECT_THAT(telemetries_[0].list_verdicts(now()), IsEmpty());
+  EXPECT_FALSE(telemetries_[0].get_status().is_cut_off_from_browsers);
+}
+
+TEST_P(BrowserVerdictTest, BrowsersThatLeaveDoNotCutOffTheirGateway) {
+  start_browsers();
+  for (MemoryBrowser& browser : browsers_) browser.session.leave_call(now());
+  sample_for(kAttributionTimeout);
+  EXPECT_THAT(list_verdicts(), IsEmpty());
 }
 
 TEST_P(BrowserVerdictTest, KnownIssueDownlinkThatDropsAVideoFromItsStartIsLossy) {

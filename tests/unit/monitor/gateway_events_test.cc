@@ -5,7 +5,6 @@
 #include "monitor/call_trace.h"
 #include "monitor/relay_poller.h"
 #include "monitor/wall_clock.h"
-#include "tests/support/known_issue.h"
 
 namespace listcast::monitor {
 namespace {
@@ -43,6 +42,7 @@ class FakeGateway {
     }
     set_answer({{"uptime_s", 600},
                 {"draining", is_draining},
+                {"exit_delay_s", is_draining && !call_ids.empty() ? 2 : 0},
                 {"call_ids", call_ids},
                 {"connections", connections},
                 {"total_count", verdicts.size()},
@@ -103,12 +103,11 @@ TEST_F(GatewayEventsTest, MoveOfAMinorityOfTheCallsProvesNoFailure) {
   EXPECT_THAT(gateway.take_outage_calls(), UnorderedElementsAre(kFirstCall));
 }
 
-TEST_F(GatewayEventsTest, KnownIssueKillDuringADrainListsTheCallsThatHadNotMoved) {
+TEST_F(GatewayEventsTest, KillDuringADrainListsTheCallsThatHadNotMoved) {
   gateway.answer_poll({kFirstCall, kSecondCall}, 60, json::array(), /*is_draining=*/true);
-  standby.answer_poll({kFirstCall}, 5);
+  standby.answer_poll({kFirstCall}, 0);
   gateway.fail_polls();
-  const std::vector<std::string> call_ids = gateway.take_outage_calls();
-  testing::expect_known_issue([&] { EXPECT_THAT(call_ids, ::testing::Contains(kSecondCall)); });
+  EXPECT_THAT(gateway.take_outage_calls(), ::testing::Contains(kSecondCall));
 }
 
 TEST_F(GatewayEventsTest, ShortStallExplainsOnlyTheStartOfALinksSilence) {

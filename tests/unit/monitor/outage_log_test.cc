@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "tests/support/known_issue.h"
-
 namespace listcast::monitor {
 namespace {
 
@@ -227,16 +225,41 @@ TEST_F(OutageLogTest, LossInASilenceAwaitsTheReportOfAStall) {
   EXPECT_NE(log.explain_loss(loss_at), Cause::kOther);
 }
 
-TEST_F(OutageLogTest, KnownIssueOneLongStallExplainsNoLaterLoss) {
-  log.record_slowdown({now - 1, now}, 0.7);
+TEST_F(OutageLogTest, OneLongStallExplainsNoLaterLoss) {
   const double stall_at = now;
-  // Short delays extend the `slow` verdict, which has only its longest delay.
+  // Short delays extend the `slow` verdict.
   while (now < stall_at + 60) {
     answer_polls(1);
-    log.record_slowdown({stall_at - 1, now}, 0.7);
+    log.record_slowdown({stall_at - 1, now}, 0.7, /*has_kernel_drops=*/false, stall_at);
   }
-  ASSERT_EQ(log.explain_loss(stall_at), Cause::kRelay);
-  testing::expect_known_issue([&] { EXPECT_EQ(log.explain_loss(stall_at + 40), Cause::kOther); });
+  EXPECT_EQ(log.explain_loss(stall_at), Cause::kRelay);
+  EXPECT_EQ(log.explain_loss(stall_at + 40), Cause::kOther);
+}
+
+TEST_F(OutageLogTest, KillWithinThePromisedDelayOfADrainInterruptsCalls) {
+  links.record_drain("relay", now);
+  log.record_answer({{now, now},
+                     process_started_at,
+                     process_started_at,
+                     /*is_draining=*/true,
+                     {kCall},
+                     /*has_neighbors=*/true,
+                     /*exit_delay_s=*/2});
+  ++now;
+  fail_polls(3, /*is_port_closed=*/true);
+  silence_all_links({now - 3.5, now});
+  fail_polls(3, /*is_port_closed=*/true);
+  EXPECT_THAT(take_interrupted_calls(), ElementsAre(kCall));
+}
+
+TEST_F(OutageLogTest, RelayHasRunOnlyOutsideItsOutages) {
+  fail_polls(10, /*is_port_closed=*/true);
+  process_started_at = now;
+  answer_polls(5);
+  EXPECT_TRUE(log.was_running(95));
+  EXPECT_FALSE(log.was_running(105));
+  EXPECT_TRUE(log.was_running(112));
+  EXPECT_FALSE(log.was_running(120));
 }
 
 TEST(StartingNodeTest, FailedPollsBeforeTheFirstAnswerAreNoRestart) {
