@@ -8,7 +8,7 @@
 | A lossy link was neither listed nor stored if the admin port was unreachable, or the gateway drained or was removed. | The verdict waited without a deadline for the gateway's report of its own drops. | It is the link's once the polls have failed until that report was due, or the gateway was removed. A silence at that time still means a pause, whose report is awaited. |
 
 **J22.** A `slow` verdict had only its longest delay, so after one stall of 0.5 s, short ones hid loss for as long as they extended it. It now has `last_stall_at`, and explains no later loss. A node of release 0.6.0 lacks the field, and is judged as before.
-`OneLongStallExplainsNoLaterLoss` was an expected failure.
+`OneLongStallExplainsNoLaterLoss` was an expected failure. The first case then took 15.5 s, because loss that began at the stall had to outlast it by 12 s; that is now 9 s.
 
 **Tests.** `ShortStallExplainsOnlyTheStartOfALinksSilence` and the three `LossOnALinkIsDecided...` fail without the fixes. `LossInASilenceAwaitsTheReportOfAStall` checks the exception.
 

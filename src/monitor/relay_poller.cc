@@ -20,6 +20,8 @@ constexpr Duration kVerdictLifetime = 4s;
 constexpr size_t kEventLimitFactor = 8;
 // The verdicts that a node's overload causes on its links end within this time after it.
 constexpr double kOverloadEffectSeconds = 12;
+// A `loss` verdict ends at its last drop, and lasting loss has to be listed within 15 s.
+constexpr double kOverloadLossSeconds = 9;
 // A relay that has lost a member for this long after its failover has caused it.
 constexpr double kMinSilenceSeconds = 2;
 // Bounds memory while the history cannot keep up.
@@ -396,7 +398,8 @@ Cause RelayPoller::explain_link_event(const json& event) {
   if (cause != Cause::kRelay) return cause;
   if (is_silence)
     return outages_.outlasts_slowdowns({started_at, last_seen_at}) ? Cause::kOther : cause;
-  return explain_time(std::max(started_at, last_seen_at - kOverloadEffectSeconds));
+  const double effect_s = event["kind"] == "loss" ? kOverloadLossSeconds : kOverloadEffectSeconds;
+  return explain_time(std::max(started_at, last_seen_at - effect_s));
 }
 
 }  // namespace listcast::monitor
