@@ -17,4 +17,4 @@
 
 **Test.** `NoOverlongTokenWithoutIssueTimeOutlastsAKick`, which extends the test that was expected to fail. Two tests probed a revocation's end with such a token, and now use a LiveKit one.
 
-**Cost.** 8 bytes and two rounds per kick, for good. A join without `iat` takes one or two more round trips between replicas. A revocation lasts at least until the next purge.
+**Cost.** 8 bytes and two rounds per kick, for good. A join without `iat` took one or two more round trips between replicas, [until votes carried a digest](bug-ledger-read-delays-joins.md). A revocation lasts at least until the next purge.

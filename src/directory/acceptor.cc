@@ -1,5 +1,7 @@
 #include "directory/acceptor.h"
 
+#include "directory/kick_ledger.h"
+
 namespace listcast::directory {
 
 void Acceptor::handle_vote_request(NodeIndex sender, Shard& shard,
@@ -34,6 +36,7 @@ void Acceptor::handle_vote_request(NodeIndex sender, Shard& shard,
   entry->promised = promise;
   entry->is_promise_speculative = request.prepares_next();
   entry->vote_time = context_.now;
+  vote.set_ledger_digest(compute_ledger_digest(*context_.options.cluster, shard));
   if (request.phase() == proto::ACCEPT) {
     if (entry->accepted != ballot) {
       ValuePointer value = parse_value(request.value());

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "cluster/cluster_config.h"
-#include "directory/replication.pb.h"
+#include "directory/shard.h"
 
 namespace listcast::directory {
 
@@ -14,8 +14,11 @@ struct LedgerEntry {
 };
 
 // See hash_identity for `identity_hash`.
-LedgerEntry make_ledger_entry(const cluster::ClusterConfig& cluster, std::string_view call_name,
-                              uint64_t identity_hash);
+LedgerEntry make_ledger_entry(const cluster::ClusterConfig& cluster, Shard& shard,
+                              std::string_view call_name, uint64_t identity_hash);
+// Identifies the values that this replica has accepted for the shard's ledger. Never 0. A replica
+// whose digest equals that of each member of a quorum has every kick that was saved in the ledger.
+uint64_t compute_ledger_digest(const cluster::ClusterConfig& cluster, Shard& shard);
 bool has_ledger_hash(const proto::CallValue& ledger, std::string_view hash);
 bool has_ledger_space(const proto::CallValue& ledger);
 

@@ -66,6 +66,8 @@ struct Operation {
   Duration issue_time_error{};
   // Whether the ledger revokes the token if it has a kick of its identity.
   bool needs_ledger = false;
+  // If not 0, `revocations` is from a ledger with this digest, which a quorum has yet to confirm.
+  uint64_t ledger_digest = 0;
   // See MemberSecret.
   uint32_t token_key = 0;
   uint32_t token_hash = 0;
@@ -148,6 +150,8 @@ struct OperationResult {
   // See AdminResult.
   bool has_whole_second_token = false;
   Duration token_backdating{};
+  // kRefused: a voter had another Operation::ledger_digest.
+  bool is_ledger_disputed = false;
 };
 
 using ResultCallback = std::function<void(const OperationResult&)>;

@@ -301,6 +301,8 @@ void Proposer::handle_vote(size_t sender_slot, const proto::Vote& vote) {
     return;
   }
   round.tally.add_vote(*call.shard, sender_slot, vote);
+  const uint64_t digest = vote.ledger_digest();
+  round.ledger_digest = round.ledger_digest.value_or(digest) == digest ? digest : 0;
   if (round.phase == proto::ACCEPT) {
     round.is_next_promised &= vote.has_promised_next();
   } else {
@@ -424,6 +426,15 @@ void Proposer::apply_request(Request& request, CallRecord& record, uint64_t ball
   request.carried_results[ballot_counter] = request.result;
 }
 
+void Proposer::check_ledger_digests(Call& call, const Round& round) {
+  operation_count_ -= std::erase_if(call.requests, [&](Request& request) {
+    const uint64_t digest = std::exchange(request.operation.ledger_digest, 0);
+    if (digest == 0 || digest == round.ledger_digest) return false;
+    request.handle_result({.status = Status::kRefused, .is_ledger_disputed = true});
+    return true;
+  });
+}
+
 void Proposer::begin_accept(Call& call, Round& round) {
   LISTCAST_ASSERT(round.ballot.boot_id != 0 && round.ballot.counter <= store_.get_counter());
   // Versions are ballot counters, and have to increase.
@@ -432,6 +443,7 @@ void Proposer::begin_accept(Call& call, Round& round) {
   }
   if (round.accepted.counter <= round.purge_floor)
     learner_.publish_purge(call.name, round.purge_floor);
+  check_ledger_digests(call, round);
   CallRecord::Base base = select_base(call, round);
   base.accepts_room_state = network_.keeps_room_state(*call.shard);
   CallRecord record(call.name, std::move(base), round.ballot.counter,
@@ -486,7 +498,8 @@ void Proposer::finish_accept(Call& call, Round& round) {
            .accepted = round.ballot,
            .value = round.value,
            .restore_counter = round.restore_counter,
-           .min_issue_time_ms = round.min_issue_time_ms};
+           .min_issue_time_ms = round.min_issue_time_ms,
+           .ledger_digest = round.ledger_digest};
   begin_accept(call, round);
 }
 

@@ -72,6 +72,8 @@ class Proposer {
     uint64_t purge_floor = 0;
     uint64_t restore_counter = 0;
     int64_t min_issue_time_ms = 0;
+    // That of all votes so far, or 0 if they differ.
+    std::optional<uint64_t> ledger_digest;
     // What the prepare asks about presence, and the answers.
     Duration silence{};
     PresenceTally presence;
@@ -115,6 +117,7 @@ class Proposer {
   CallRecord::Base select_base(const Call& call, const Round& round) const;
   void redate_uncommitted_events(const Call& call, Round& round) const;
   void apply_request(Request& request, CallRecord& record, uint64_t ballot_counter) const;
+  void check_ledger_digests(Call& call, const Round& round);
   void begin_accept(Call& call, Round& round);
   void finish_accept(Call& call, Round& round);
   // The round's requests succeed with `commit`, or wait for the next round if it is null.

@@ -2,7 +2,6 @@
 
 #include "directory/call_events.h"
 #include "directory/commit_receipts.h"
-#include "directory/kick_ledger.h"
 #include "directory/revocation.h"
 
 namespace listcast::directory {
@@ -16,6 +15,13 @@ constexpr Duration kKickRetryPeriod = 500ms;
 // Per call of update_ledger.
 constexpr size_t kMaxLedgerUpdateCount = 1024;
 
+void apply_ledger(const proto::CallValue& ledger, const LedgerEntry& entry, Operation& operation) {
+  // Without times, it revokes the tokens that have no issue time.
+  if (has_ledger_hash(ledger, entry.hash))
+    operation.revocations.emplace_back().set_identity_hash(
+        hash_identity(operation.member.identity));
+}
+
 }  // namespace
 
 void RevocationArchive::submit_operation(Shard& shard, const std::string& call_name,
@@ -25,8 +31,7 @@ void RevocationArchive::submit_operation(Shard& shard, const std::string& call_n
                        context_.now + kKickRetryPeriod);
   }
   if (std::exchange(operation.needs_ledger, false))
-    return submit_after_ledger_read(shard, call_name, std::move(operation),
-                                    std::move(handle_result));
+    return submit_with_own_ledger(shard, call_name, operation, std::move(handle_result));
   const Register* entry = operation.presents_token() ? shard.find_register(call_name) : nullptr;
   if (entry != nullptr && entry->value)
     operation.archive_version = find_archive_version(*entry->value, operation.token);
@@ -48,23 +53,37 @@ void RevocationArchive::submit_operation(Shard& shard, const std::string& call_n
       });
 }
 
-void RevocationArchive::submit_after_ledger_read(Shard& shard, const std::string& call_name,
-                                                 Operation operation,
-                                                 ResultCallback handle_result) {
-  const uint64_t identity_hash = hash_identity(operation.member.identity);
-  const LedgerEntry entry = make_ledger_entry(*context_.options.cluster, call_name, identity_hash);
-  proposer_.submit_operation(
-      shard, entry.register_name, {.kind = Kind::kRead},
-      [=, this, &shard, operation = std::move(operation),
-       callback = std::move(handle_result)](const OperationResult& result) mutable {
-        if (result.status != Status::kSaved) return callback({Status::kRefused, result.reason});
-        // Without times, it revokes the tokens that have no issue time.
-        if (has_ledger_hash(*result.commit->value, entry.hash))
-          operation.revocations.emplace_back().set_identity_hash(identity_hash);
-        tasks_.schedule(context_.now, [=, this, &shard] {
-          submit_operation(shard, call_name, operation, callback);
-        });
+void RevocationArchive::submit_with_own_ledger(Shard& shard, const std::string& call_name,
+                                               const Operation& operation,
+                                               ResultCallback handle_result) {
+  const cluster::ClusterConfig& cluster = *context_.options.cluster;
+  const LedgerEntry entry =
+      make_ledger_entry(cluster, shard, call_name, hash_identity(operation.member.identity));
+  Operation unconfirmed = operation;
+  unconfirmed.ledger_digest = compute_ledger_digest(cluster, shard);
+  if (const Register* ledger = shard.find_register(entry.register_name); ledger && ledger->value)
+    apply_ledger(*ledger->value, entry, unconfirmed);
+  submit_operation(
+      shard, call_name, std::move(unconfirmed),
+      [=, this, &shard, callback = std::move(handle_result)](const OperationResult& result) {
+        if (!result.is_ledger_disputed) return callback(result);
+        submit_after_ledger_read(shard, call_name, entry, operation, callback);
       });
+}
+
+void RevocationArchive::submit_after_ledger_read(Shard& shard, const std::string& call_name,
+                                                 const LedgerEntry& entry, Operation operation,
+                                                 ResultCallback handle_result) {
+  defer_operation(shard, entry.register_name, {.kind = Kind::kRead},
+                  [=, this, &shard, operation = std::move(operation),
+                   callback = std::move(handle_result)](const OperationResult& result) mutable {
+                    if (result.status != Status::kSaved)
+                      return callback({Status::kRefused, result.reason});
+                    apply_ledger(*result.commit->value, entry, operation);
+                    tasks_.schedule(context_.now, [=, this, &shard] {
+                      submit_operation(shard, call_name, operation, callback);
+                    });
+                  });
 }
 
 void RevocationArchive::update_ledger(Shard& shard) {
@@ -76,9 +95,9 @@ void RevocationArchive::update_ledger(Shard& shard) {
                              &proto::Revocation::is_in_ledger);
     copy_revocations(
         shard, name, missing, Kind::kMarkRevocations,
-        [this, call_name = get_call_name(name)](const proto::Revocation& revocation) {
-          LedgerEntry kick =
-              make_ledger_entry(*context_.options.cluster, call_name, revocation.identity_hash());
+        [this, &shard, call_name = get_call_name(name)](const proto::Revocation& revocation) {
+          LedgerEntry kick = make_ledger_entry(*context_.options.cluster, shard, call_name,
+                                               revocation.identity_hash());
           return std::pair(std::move(kick.register_name),
                            Operation{.kind = Kind::kAppendToLedger, .blob = kick.hash});
         });

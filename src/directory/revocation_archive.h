@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "directory/kick_ledger.h"
 #include "directory/proposer.h"
 
 namespace listcast::directory {
@@ -37,7 +38,11 @@ class RevocationArchive {
       Shard& shard, const std::string& source_name,
       const std::vector<proto::Revocation>& revocations, Operation::Kind final_kind,
       const std::function<std::pair<std::string, Operation>(const proto::Revocation&)>& make_copy);
-  void submit_after_ledger_read(Shard& shard, const std::string& call_name, Operation operation,
+  // Takes no round trip of its own unless a voter's ledger differs from this replica's.
+  void submit_with_own_ledger(Shard& shard, const std::string& call_name,
+                              const Operation& operation, ResultCallback handle_result);
+  void submit_after_ledger_read(Shard& shard, const std::string& call_name,
+                                const LedgerEntry& entry, Operation operation,
                                 ResultCallback handle_result);
   // The proposer's callbacks must not call it.
   void defer_operation(Shard& shard, std::string register_name, Operation operation,

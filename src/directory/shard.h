@@ -132,6 +132,8 @@ struct Shard {
   uint64_t restore_counter = 0;
   // Durable: a restore or an initialization has revoked the tokens from before this Unix time.
   int64_t min_issue_time_ms = 0;
+  // The start of the names of the ledger's registers. kick_ledger.cc computes it at its first use.
+  std::string ledger_prefix;
   // Ordered, so that a copy can resume after a name.
   std::map<std::string, Register> registers;
   // Finds a register in two cache misses instead of twenty. The keys point into `registers`.

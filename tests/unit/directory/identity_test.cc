@@ -267,6 +267,40 @@ TEST_F(IdentityTest, NoOverlongTokenWithoutIssueTimeOutlastsAKick) {
   EXPECT_EQ(try_join(make_token("0", "call", 1min)), RefusalReason::kNone);
 }
 
+TEST_F(IdentityTest, TokenWithoutIssueTimeTakesNoFurtherRoundTrip) {
+  network.delay = 20ms;
+  purge_interval = 20s;
+  start_cluster();
+  kick_non_member("eve");
+  // The ledger gets the kick.
+  run_for(1min);
+  const auto measure_join = [&](const std::string& token) {
+    run_for(2s);
+    const TimePoint start_time = network.now;
+    EXPECT_EQ(try_join(token), RefusalReason::kNone);
+    return network.now - start_time;
+  };
+  const Duration expected = measure_join(make_token("alice"));
+  EXPECT_LT(measure_join(make_token_without_issue_time("bob", 1h)), expected + network.delay);
+}
+
+TEST_F(IdentityTest, ReplicaThatMissedAKickInTheLedgerRefusesItsToken) {
+  purge_interval = 20s;
+  start_cluster();
+  set_max_token_lifetime(1s);
+  const std::string token = make_token_without_issue_time("eve", 5min);
+  const size_t preferred = get_node(0);
+  isolate_host(nodes[preferred].peer_port);
+  run_for(2s);
+  ASSERT_EQ(run_admin_request(get_node(1), {AdminRequest::Action::kKick, "call", "eve"}).status,
+            AdminResult::Status::kNotFound);
+  run_for(270s);
+  heal_network();
+  ASSERT_TRUE(wait_until([&] { return is_available(preferred); }, 5s));
+  ASSERT_EQ(get_status(preferred).record_count, 0);
+  EXPECT_EQ(try_join(token), RefusalReason::kInvalidToken);
+}
+
 TEST_F(IdentityTest, KnownIssueNewLiveKitTokenWithoutIssueTimeIsRefusedAfterAKick) {
   start_cluster(1);
   kick_non_member("eve");
