@@ -8,7 +8,7 @@
 |---|---|
 | 0.6.0 | 241; 698 |
 | With the ledger | 428; 1,276 and 406; 1,053 |
-| With this fix | FIXED_FIGURES |
+| With this fix | 240; 989, and 676 from the second second on |
 
 **Cause.** The lab's tokens have no `iat`, so each join first read a register of the [ledger](bug-token-without-issue-time.md). A register that has never been written has no commit, so that read was a full round: two round trips between replicas, and a synchronous write.
 
@@ -23,6 +23,9 @@
 **Fix.** The replica looks the identity up in its own copy, and notes that copy's digest. If all votes of the quorum have that digest, the copy has every saved kick, because each is at one of the voters. Otherwise the join is
 submitted again after the read, as before. That happens while a kick is being appended, and beside voters of 0.6.0, which send no digest.
 
-**Tests.** `TokenWithoutIssueTimeTakesNoFurtherRoundTrip` fails if every join reads the ledger (284 against 162 ms). `ReplicaThatMissedAKickInTheLedgerRefusesItsToken` fails if the digests are not compared.
+**Tests.** `TokenWithoutIssueTimeTakesNoFurtherRoundTrip` fails if every join reads the ledger (284 ms, against 162 with `iat`). `ReplicaThatMissedAKickInTheLedgerRefusesItsToken` fails if the digests are not compared.
+
+**Side effect.** Joins have their earlier timing in the simulator again. `many-faults`, `fallback-small-calls` and `random-loss` therefore give the results of 0.6.0, and have lost the marks that the shift had made necessary.
+`link-stall` is again the expected failure that it was in 0.6.0: it had passed only by that shift. None of this fixes what those seeds showed.
 
 **Cost.** 10 bytes per vote, and a walk over at most 64 registers.

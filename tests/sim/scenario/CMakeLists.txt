@@ -2,15 +2,10 @@ listcast_add_library(sim_scenario listcast_sim listcast_gateway listcast_lab_run
 
 # Runs scenarios/<path>.json on simulated time, so the result does not depend on the machine's load.
 # The independent checker reads its history too, apart from the checks that EXCLUDE names.
-# SEED replaces the file's seed, and ends the test's name.
 function(listcast_add_scenario_test path)
-  cmake_parse_arguments(PARSE_ARGV 1 test "" SEED EXCLUDE)
+  cmake_parse_arguments(PARSE_ARGV 1 test "" "" EXCLUDE)
   list(TRANSFORM test_EXCLUDE PREPEND --exclude=)
   string(REPLACE "/" "." name scenario.${path})
-  if(test_SEED)
-    string(APPEND name .seed_${test_SEED})
-    list(APPEND test_UNPARSED_ARGUMENTS --seed ${test_SEED})
-  endif()
   add_test(NAME ${name} COMMAND /usr/bin/python3 -B -m independent_check.simulate ${test_EXCLUDE} --
     $<TARGET_FILE:listcast-sim> --scenario ${PROJECT_SOURCE_DIR}/scenarios/${path}.json
     ${test_UNPARSED_ARGUMENTS})
@@ -36,7 +31,6 @@ listcast_add_scenario_test(webrtc-faults)
 # These faults nearly stop home links.
 listcast_add_scenario_test(shared-link-faults EXCLUDE P5 "C5 offered")
 listcast_add_scenario_test(stability/link-stall EXCLUDE P5 "P8 99.9%")
-listcast_add_scenario_test(stability/link-stall SEED 7 EXCLUDE P5 "P8 99.9%")
 foreach(name failure-after-drain failure-between-stalls muted-uplink-cut site-loss-during-joins
     site-loss-webrtc)
   add_test(NAME scenario.stability.${name} COMMAND listcast-sim
@@ -44,7 +38,7 @@ foreach(name failure-after-drain failure-between-stalls muted-uplink-cut site-lo
   set_tests_properties(scenario.stability.${name} PROPERTIES LABELS scenario)
 endforeach()
 # Known issues (docs/known-issues.md): the first check must fail, and no other one.
-set_tests_properties(scenario.stability.link-stall.seed_7 scenario.stability.failure-after-drain
+set_tests_properties(scenario.stability.link-stall scenario.stability.failure-after-drain
   PROPERTIES LABELS scenario
   PASS_REGULAR_EXPRESSION "\"valid\":true,\"checks\":.{[^}]*\"status\":\"fail\""
   FAIL_REGULAR_EXPRESSION "},{[^}]*\"status\":\"[^p]|: FAIL")
@@ -94,8 +88,6 @@ set_tests_properties(scenario.stability.link-stall.one-second PROPERTIES LABELS 
 listcast_add_scenario_test(attribution/hidden-loss)
 listcast_add_scenario_test(attribution/small-losses)
 listcast_add_scenario_test(attribution/many-faults)
-listcast_expect_failed_check(scenario.attribution.many-faults 24 "1[5-8][.,]")
-listcast_add_scenario_test(attribution/many-faults SEED 2)
 # A known issue (docs/known-issues.md): P5 must fail, and no other check.
 listcast_add_scenario_test(attribution/no-blame --group video --call-count 8)
 set_tests_properties(scenario.attribution.no-blame PROPERTIES
@@ -138,15 +130,13 @@ foreach(home_link_file IN LISTS home_link_files)
   # C4 covers the loss of one site, not of all relays. Each file has its own window for C5's load.
   listcast_add_scenario_test(home-links/${stem} EXCLUDE C4 "C5 offered")
 endforeach()
-listcast_expect_failed_check(scenario.home-links.fallback-small-calls 4 "0[.]98")
-listcast_add_scenario_test(home-links/fallback-small-calls SEED 3 EXCLUDE C4 "C5 offered")
 # A known issue (docs/known-issues.md): the first check must fail, and no other one.
 set_tests_properties(scenario.home-links.mixed-call PROPERTIES
   PASS_REGULAR_EXPRESSION "\"valid\":true,\"checks\":.{[^}]*\"status\":\"fail\""
   FAIL_REGULAR_EXPRESSION "},{[^}]*\"status\":\"[^p]")
-# A known issue (docs/known-issues.md): the independent check of P5 must fail for two flows, and no other check.
+# A known issue (docs/known-issues.md): the independent check of P5 must fail for one flow, and no other check.
 set_tests_properties(scenario.home-links.random-loss PROPERTIES
-  PASS_REGULAR_EXPRESSION "P5 delivery resumes in 1 s: FAIL, 2 of"
+  PASS_REGULAR_EXPRESSION "P5 delivery resumes in 1 s: FAIL, 1 of"
   FAIL_REGULAR_EXPRESSION "(C[0-9]|P[1-46-9]) [^:]*: FAIL|\"status\":\"[^p]|\"valid\":false")
 # A queue on a joiner's downlink fails its session with a distant standby, whose datagrams arrive.
 add_test(NAME scenario.independent.degraded-relays.seed_3 COMMAND listcast-sim
