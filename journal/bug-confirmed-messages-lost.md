@@ -36,6 +36,8 @@ A repetition names the highest member id at its first send. The page keeps that 
 ## One window per endpoint
 
 `DataInbox` hands an endpoint at most 96 KiB that it has not confirmed, from all senders in turn, the backend included. That replaced the LiveKit bridge's own eviction and its limit for the backend.
+At first a sender's leave freed its part of the window, although its messages were still in the WebSocket's queue. An independent tester closed a slow page that way, with senders that kept joining and leaving.
+They now count until the endpoint confirms them (`UnconfirmedMessagesOfADepartedSenderStillFillTheWindow`).
 A sender's turn can take longer than 15 s, so acknowledgements carry the endpoint's count of confirmations, which restarts that timeout.
 
 The backend's message gets a local id that increases with the epoch, so a page of 0.6.0 confirms it like any other. Its random id lets a newer page drop the copy of a second gateway.

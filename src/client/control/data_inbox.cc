@@ -24,8 +24,7 @@ void DataInbox::update_sender(MemberId sender) {
 }
 
 void DataInbox::remove_sender(MemberId sender) {
-  // Nobody would read their confirmations.
-  confirm_messages(sender, UINT64_MAX);
+  // Its unconfirmed messages are still queued for the endpoint, so they stay in the window.
   receivers_.erase(sender);
   reliable_senders_.erase(sender);
   lossy_senders_.erase(sender);
@@ -82,8 +81,8 @@ std::vector<uint64_t> DataInbox::confirm_messages(MemberId sender, uint64_t mess
     ++confirmed_count_;
     if (sender == kBackend) {
       backend_ids.push_back(messages.front().backend_id);
-    } else {
-      receivers_.at(sender).confirm_message(messages.front().message_id);
+    } else if (const auto receiver = receivers_.find(sender); receiver != receivers_.end()) {
+      receiver->second.confirm_message(messages.front().message_id);
     }
   }
   if (messages.empty()) unconfirmed_messages_.erase(entry);

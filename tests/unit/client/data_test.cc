@@ -342,6 +342,25 @@ TEST_P(DataTest, EndpointThatConfirmsNothingGetsABoundedAmount) {
   EXPECT_THAT(participants_[0].data_results, SizeIs(5000));
 }
 
+TEST_P(DataTest, UnconfirmedMessagesOfADepartedSenderStillFillTheWindow) {
+  confirms_data_ = true;
+  start_members(3);
+  Participant& receiver = participants_[2];
+  const auto send_full_window = [&](Participant& sender) {
+    for (int index = 0; index < 6; ++index)
+      send_text(sender, std::string(kMaxDataBytes, 'x'), {"", {"member 2"}});
+    run_for(2s);
+  };
+  send_full_window(participants_[0]);
+  participants_[0].core.leave(now());
+  send_full_window(participants_[1]);
+  ASSERT_THAT(receiver.data_messages, SizeIs(6));
+  const DataMessage last_message = receiver.data_messages.back();
+  receiver.core.confirm_data(last_message.sender_id, last_message.message_id);
+  run_for(1s);
+  EXPECT_THAT(receiver.data_messages, SizeIs(12));
+}
+
 TEST_P(DataTest, SourceJoinWithoutDirectoryAdmitsMessages) {
   start_members(2);
   participants_[1].core.leave_source(now(), "member 0");
