@@ -157,6 +157,11 @@ TimePoint ClientCore::get_data_progress_time(std::uint64_t message_id) const {
   return session ? session->get_data_exchange().get_progress_time(message_id) : TimePoint::min();
 }
 
+void ClientCore::set_endpoint_receive_time(TimePoint time) {
+  if (MediaSession* session = implementation_->find_running_session())
+    session->get_data_exchange().set_endpoint_receive_time(time);
+}
+
 void ClientCore::set_data_paused(TimePoint /*now*/, bool is_paused) {
   implementation_->is_data_paused = is_paused;
   if (MediaSession* session = implementation_->find_running_session())

@@ -175,6 +175,9 @@ class ClientCore {
   // Of the recipients that have yet to confirm a message up to `message_id`, returns when the last
   // one fell silent, or TimePoint::min() without any.
   TimePoint get_data_progress_time(std::uint64_t message_id = UINT64_MAX) const;
+  // For a driver whose endpoint is remote: when anything has last arrived from that. Without this
+  // call, the endpoint is silent only if the core is.
+  void set_endpoint_receive_time(TimePoint time);
   // See Client::set_data_paused.
   void set_data_paused(TimePoint now, bool is_paused);
   // No predecessor has sent the messages that follow. Until this call, a receiver that has called

@@ -339,9 +339,10 @@ void BrowserSession::handle_tick() {
     }
   }
   if (client_) {
+    const TimePoint endpoint_receive_time = std::max(message_time_, receive_time);
     client_->member.set_disconnected(state_ != State::kActive ||
-                                     now_ - std::max(message_time_, receive_time) >=
-                                         kPresenceTimeout);
+                                     now_ - endpoint_receive_time >= kPresenceTimeout);
+    client_->core.set_endpoint_receive_time(endpoint_receive_time);
   }
   if (client_ && now_ >= working_set_time_) update_working_set();
   const bool is_polling = (state_ == State::kQueued && now_ < admission_deadline_) ||

@@ -46,8 +46,8 @@ struct PeerData {
   std::optional<std::string> data;
 };
 
-// A recipient without progress for this long is silent rather than slow. It exceeds a browser's
-// move, and a retransmission on a slow link.
+// A recipient whose endpoint has sent nothing at all for this long is silent rather than slow. It
+// exceeds a browser's move, and the interval of its heartbeats.
 inline constexpr Duration kDataSilenceTimeout = 2s;
 
 // A data message, with what a driver needs that passes it on to a browser.

@@ -211,13 +211,16 @@ void DataExchange::handle_timeout(TimePoint now) {
     directory_.confirm_backend_message(now, id);
   for (auto& [member, channel] : channels_) {
     const Peer& peer = *peers_.find_peer(member);
-    if (is_refused_by(peer) || now >= channel.sender.get_expiry())
-      complete_messages(channel.sender.abandon_messages(), &peer);
+    if (is_refused_by(peer)) complete_messages(channel.sender.abandon_messages(), &peer);
+    if (now >= channel.sender.get_expiry())
+      complete_messages(channel.sender.expire_messages(), &peer);
     if (!std::exchange(channel.needs_acknowledgement, false)) continue;
     proto::DataFrame frame;
     *frame.mutable_acknowledgement() = inbox_.get_receiver(member).make_acknowledgement(epoch_);
     frame.mutable_acknowledgement()->set_confirmed_count(inbox_.get_confirmed_count());
     frame.mutable_acknowledgement()->set_refuses_repetitions(refusal_time_.has_value());
+    frame.mutable_acknowledgement()->set_endpoint_silence_ms(
+        (now - std::min(now, endpoint_receive_time_)) / 1ms);
     transmit_frame(now, peer, frame, std::exchange(channel.is_request_repeated, false));
   }
   for (Scheduler& scheduler : schedulers_) send_fragments(now, scheduler);

@@ -30,6 +30,8 @@ class DataExchange {
   void handle_backend_message(TimePoint now, const membership::BackendMessage& message);
   // See ClientCore::set_data_paused.
   void set_paused(bool is_paused) { inbox_.set_paused(is_paused); }
+  // See ClientCore::set_endpoint_receive_time.
+  void set_endpoint_receive_time(TimePoint time) { endpoint_receive_time_ = time; }
   // Whether messages are flowing through relays, so that the peers need this member's locators.
   bool is_active(TimePoint now) const { return now < active_end_time_; }
   bool has_events() const { return !results_.empty() || inbox_.has_message(); }
@@ -109,6 +111,8 @@ class DataExchange {
   uint64_t skipped_id_ = 0;
   std::deque<DataResult> results_;
   DataInbox inbox_;
+  // kNever for an endpoint in this process.
+  TimePoint endpoint_receive_time_ = kNever;
   uint64_t backend_message_count_ = 0;
   // What the endpoint has confirmed, and the directory has yet to be told.
   std::vector<uint64_t> confirmed_backend_ids_;

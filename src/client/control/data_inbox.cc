@@ -12,15 +12,19 @@ constexpr size_t kMessageOverhead = 256;
 
 void DataInbox::update_sender(MemberId sender) {
   const DataReceiver& receiver = receivers_.at(sender);
-  const auto update_set = [&](std::set<MemberId>& senders, bool is_reliable) {
-    if (receiver.has_message(is_reliable)) {
+  const auto update_set = [&](std::set<MemberId>& senders, bool is_ready) {
+    if (is_ready) {
       senders.insert(sender);
     } else {
       senders.erase(sender);
     }
   };
-  update_set(reliable_senders_, true);
-  update_set(lossy_senders_, false);
+  // The sender's own window does not limit the messages that it has given up.
+  const auto entry = unconfirmed_messages_.find(sender);
+  const bool is_full =
+      entry != unconfirmed_messages_.end() && entry->second.size() >= kDataWindowSize;
+  update_set(reliable_senders_, receiver.has_message() && !is_full);
+  update_set(lossy_senders_, receiver.has_message(/*is_reliable=*/false));
 }
 
 void DataInbox::remove_sender(MemberId sender) {
@@ -56,15 +60,12 @@ ReceivedData DataInbox::take_message() {
   const size_t size = message.payload.size() + message.topic.size() + kMessageOverhead;
   unconfirmed_messages_[sender].push_back({message.message_id, size, message.backend_id});
   unconfirmed_size_ += size;
+  if (sender != kBackend) update_sender(sender);
   return message;
 }
 
 ReceivedData DataInbox::take_reliable_message(MemberId sender) {
-  if (sender != kBackend) {
-    ReceivedData message = receivers_.at(sender).take_message(/*is_reliable=*/true);
-    update_sender(sender);
-    return message;
-  }
+  if (sender != kBackend) return receivers_.at(sender).take_message(/*is_reliable=*/true);
   ReceivedData message = std::move(backend_messages_.front());
   backend_messages_.pop_front();
   if (backend_messages_.empty()) reliable_senders_.erase(kBackend);
@@ -72,13 +73,15 @@ ReceivedData DataInbox::take_reliable_message(MemberId sender) {
 }
 
 std::vector<uint64_t> DataInbox::confirm_messages(MemberId sender, uint64_t message_id) {
+  // After a move, a slow endpoint first reads repetitions, which its first confirmation has
+  // covered.
+  ++confirmed_count_;
   const auto entry = unconfirmed_messages_.find(sender);
   if (entry == unconfirmed_messages_.end()) return {};
   std::vector<uint64_t> backend_ids;
   std::deque<UnconfirmedMessage>& messages = entry->second;
   for (; !messages.empty() && messages.front().message_id <= message_id; messages.pop_front()) {
     unconfirmed_size_ -= messages.front().size;
-    ++confirmed_count_;
     if (sender == kBackend) {
       backend_ids.push_back(messages.front().backend_id);
     } else if (const auto receiver = receivers_.find(sender); receiver != receivers_.end()) {
@@ -86,6 +89,7 @@ std::vector<uint64_t> DataInbox::confirm_messages(MemberId sender, uint64_t mess
     }
   }
   if (messages.empty()) unconfirmed_messages_.erase(entry);
+  if (receivers_.contains(sender)) update_sender(sender);
   return backend_ids;
 }
 

@@ -33,7 +33,7 @@ class DataInbox {
   // Confirms what take_message has returned of `sender`, up to `message_id`. Returns the
   // `backend_id` of each such message of the backend.
   std::vector<uint64_t> confirm_messages(MemberId sender, uint64_t message_id);
-  // Of all senders' messages.
+  // Of the calls of confirm_messages.
   uint64_t get_confirmed_count() const { return confirmed_count_; }
 
  private:

@@ -56,7 +56,7 @@ void DataSender::push_message(TimePoint now, std::shared_ptr<const OutgoingData>
     return;
   }
   if (reliable_messages_.empty()) push_time_ = now;
-  silence_start_ = std::min(silence_start_, now);
+  stall_start_ = std::min(stall_start_, now);
   const uint64_t first_number =
       reliable_messages_.empty() ? window_start_ : reliable_messages_.back().end_number;
   const uint64_t end_number = first_number + count_fragments(*message);
@@ -86,12 +86,14 @@ DataSender::Progress DataSender::handle_acknowledgement(
   const bool has_arrivals = acknowledgement.received_end() > received_end_;
   // Fragments that only reach the gateway of a silent browser are no progress.
   const bool completes_first_message =
-      has_arrivals &&
+      has_arrivals && !has_expired_stall(now) &&
       (reliable_messages_.empty() || received_end_ < reliable_messages_.front().end_number);
   if (completes_first_message || !progress.confirmed_ids.empty() ||
       acknowledgement.confirmed_count() > receiver_confirmed_count_) {
-    silence_start_ = reliable_messages_.empty() ? kNever : now;
+    stall_start_ = reliable_messages_.empty() ? kNever : now;
   }
+  if (acknowledgement.has_endpoint_silence_ms() && !has_expired_stall(now))
+    endpoint_receive_time_ = now - std::chrono::milliseconds(acknowledgement.endpoint_silence_ms());
   receiver_confirmed_count_ =
       std::max(receiver_confirmed_count_, acknowledgement.confirmed_count());
   const bool has_progress = has_arrivals || !progress.confirmed_ids.empty();
@@ -125,7 +127,16 @@ void DataSender::forget_sent_fragments() {
   transit_size_ = 0;
 }
 
+std::vector<uint64_t> DataSender::expire_messages() {
+  const TimePoint stall_start = stall_start_;
+  std::vector<uint64_t> ids = abandon_messages();
+  stall_start_ = stall_start;
+  return ids;
+}
+
 std::vector<uint64_t> DataSender::abandon_messages() {
+  stall_start_ = kNever;
+  endpoint_receive_time_ = TimePoint::min();
   std::vector<uint64_t> ids;
   for (const ReliableMessage& message : std::exchange(reliable_messages_, {})) {
     ids.push_back(message.data->message_id);
@@ -149,7 +160,11 @@ void DataSender::restart_retransmission() {
 
 TimePoint DataSender::get_expiry() const {
   if (reliable_messages_.empty()) return kNever;
-  return std::max(silence_start_, push_time_) + kDataConfirmationTimeout;
+  return std::max(stall_start_, push_time_) + kDataConfirmationTimeout;
+}
+
+bool DataSender::has_expired_stall(TimePoint now) const {
+  return stall_start_ <= now - kDataConfirmationTimeout;
 }
 
 uint64_t DataSender::get_window_end() const {

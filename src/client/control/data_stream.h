@@ -50,6 +50,8 @@ class DataSender {
   Progress handle_acknowledgement(TimePoint now, const proto::DataAcknowledgement& acknowledgement);
   // Gives up all messages, and returns the ids of the reliable ones.
   std::vector<uint64_t> abandon_messages();
+  // The same at get_expiry. The receiver then counts as silent until it confirms a message.
+  std::vector<uint64_t> expire_messages();
   // The receiver was meant to get that message, which was never pushed.
   void skip_message(uint64_t message_id) { abandoned_id_ = std::max(abandoned_id_, message_id); }
   // `epoch` is that of the receiver's state. It applies only while nothing is unconfirmed.
@@ -62,9 +64,9 @@ class DataSender {
                                              const DataAllowance& allowance = {});
   // Of poll_frame. A value in the past means that a frame is ready.
   TimePoint get_next_deadline(const DataAllowance& allowance = {}) const;
-  // Since when the receiver has made no progress, or kNever if it owes none.
-  TimePoint get_silence_start() const { return silence_start_; }
-  // When the receiver has been silent on the current messages for kDataConfirmationTimeout.
+  // Since when the receiver's endpoint has been silent, or kNever if it owes no confirmation.
+  TimePoint get_silence_start() const { return std::max(stall_start_, endpoint_receive_time_); }
+  // When the receiver has made no progress on the current messages for kDataConfirmationTimeout.
   TimePoint get_expiry() const;
   // Whether a reliable message up to `message_id` is unconfirmed.
   bool awaits_message(uint64_t message_id) const {
@@ -91,6 +93,7 @@ class DataSender {
     size_t size = 0;
   };
 
+  bool has_expired_stall(TimePoint now) const;
   uint64_t get_window_end() const;
   uint64_t get_next_number() const { return received_end_ + sent_fragments_.size(); }
   bool has_new_fragment() const;
@@ -111,7 +114,10 @@ class DataSender {
   uint64_t abandoned_id_ = 0;
   uint64_t receiver_confirmed_count_ = 0;
   uint64_t receiver_epoch_ = 0;
-  TimePoint silence_start_ = kNever;
+  // Since when the receiver has made no progress, or kNever if it owes none.
+  TimePoint stall_start_ = kNever;
+  // When the receiver last heard from its endpoint, unless the current stall has expired.
+  TimePoint endpoint_receive_time_ = TimePoint::min();
   // When reliable_messages_ last became non-empty.
   TimePoint push_time_;
   // When the current timeout has started.

@@ -331,6 +331,19 @@ TEST_P(DataTest, SlowEndpointSlowsItsSendersAndLosesNothing) {
     expect_confirmations(participants_[index], 2);
 }
 
+// A page that has moved confirms the highest id that it has, with each repetition that it reads.
+TEST_P(DataTest, EndpointThatReadsRepetitionsIsNotGivenUp) {
+  confirms_data_ = true;
+  start_members(2);
+  for (int index = 0; index < 21; ++index) send_text(participants_[0], "text");
+  for (int index = 0; index <= 20; ++index) {
+    run_for(1s);
+    participants_[1].core.confirm_data(participants_[0].member_id, index < 20 ? 20 : 21);
+  }
+  run_for(1s);
+  expect_confirmations(participants_[0], 21);
+}
+
 TEST_P(DataTest, EndpointThatConfirmsNothingGetsABoundedAmount) {
   confirms_data_ = true;
   start_members(2);

@@ -1,6 +1,7 @@
 // The data channels of a LiveKit client that changes its gateway.
 #include <gmock/gmock.h>
 
+#include "client/control/data_stream.h"
 #include "gateway/livekit/data_bridge.h"
 #include "livekit/identifiers.h"
 #include "tests/support/known_issue.h"
@@ -63,6 +64,15 @@ class LiveKitDataTest : public client::CallFixture {
     packet.set_sequence(sequence);
     packet.add_destination_identities(gateway_identity);
     ASSERT_TRUE(client_.send_message(now(), {kReliableLabel, packet.SerializeAsString()}, true));
+  }
+
+  // Returns a new member whose endpoint confirms only what the test does.
+  Participant& add_remote_endpoint() {
+    confirms_data_ = true;
+    Participant& participant = add_participant(0);
+    participant.core.join(now());
+    run_for(1s);
+    return participant;
   }
 
   // Moves the client, and the second member, which then refuses repetitions.
@@ -163,6 +173,61 @@ TEST_P(LiveKitDataTest, AcknowledgesNothingThatASlowRecipientLacks) {
   run_steps(1s);
   EXPECT_EQ(get_acknowledged_count(), 3);
   EXPECT_FALSE(saved_state_.may_lose_messages());
+}
+
+TEST_P(LiveKitDataTest, AcknowledgesNothingThatAConnectedRecipientLacks) {
+  Participant& recipient = add_remote_endpoint();
+  start_bridge();
+  send_packet(1);
+  for (int heartbeat = 0; heartbeat < 14; ++heartbeat) {
+    recipient.core.set_endpoint_receive_time(now());
+    run_steps(1s);
+    ASSERT_EQ(get_acknowledged_count(), 0) << heartbeat;
+  }
+  recipient.core.confirm_data(participants_[0].member_id, 1);
+  run_steps(200ms);
+  EXPECT_EQ(get_acknowledged_count(), 1);
+  EXPECT_FALSE(saved_state_.may_lose_messages());
+}
+
+TEST_P(LiveKitDataTest, RecipientWhoseGatewayAnswersIsSilentIfItsEndpointIs) {
+  add_remote_endpoint().core.set_endpoint_receive_time(now());
+  start_bridge();
+  send_packet(1);
+  run_steps(client::kDataSilenceTimeout + 200ms);
+  EXPECT_EQ(get_acknowledged_count(), 1);
+}
+
+TEST_P(LiveKitDataTest, RecipientThatConfirmsNothingStallsTheSenderOnce) {
+  add_remote_endpoint();
+  start_bridge();
+  send_packet(1);
+  run_steps(client::kDataConfirmationTimeout + 200ms);
+  EXPECT_THAT(take_failures(), ElementsAre(HasSubstr("unconfirmed")));
+  for (const uint32_t sequence : {2, 3, 4}) {
+    send_packet(sequence);
+    run_steps(300ms);
+    EXPECT_EQ(get_acknowledged_count(), sequence);
+  }
+}
+
+TEST_P(LiveKitDataTest, KeepsOneWindowPerSenderForAClientWithoutDataChannels) {
+  Participant& receiver = add_remote_endpoint();
+  LiveKitDataBridge bridge(receiver.core, {.send_packet = [](ConnectionRole, ByteView) {}});
+  size_t waiting_count = 0;
+  // The senders give up the messages of each round.
+  for (int round = 0; round < 4; ++round) {
+    for (int index = 0; index < 250; ++index) {
+      for (const size_t sender : {1, 2})
+        participants_[sender].core.send_data(now(), {}, {"", {"member 3"}});
+    }
+    run_for(client::kDataConfirmationTimeout + 1s);
+    for (const DataMessage& message : std::exchange(receiver.data_messages, {})) {
+      bridge.deliver_message(now(), {message});
+      ++waiting_count;
+    }
+  }
+  EXPECT_EQ(waiting_count, 2 * client::kDataWindowSize);
 }
 
 TEST_P(LiveKitDataTest, RepeatedPacketDoesNotReachALaterMember) {
