@@ -25,6 +25,9 @@ submitted again after the read, as before. That happens while a kick is being ap
 
 **Tests.** `TokenWithoutIssueTimeTakesNoFurtherRoundTrip` fails if every join reads the ledger (284 ms, against 162 with `iat`). `ReplicaThatMissedAKickInTheLedgerRefusesItsToken` fails if the digests are not compared.
 
+**A second cause.** The joins of the first 0.3 s still took up to 1,015 ms, against 566. The restarted node loaded its disk 0.7 s later than with 0.6.0: since the fixes of the cluster file, each start asked all directory nodes for their
+revision, and waited for the silent one's timeout. A start now waits for a majority of them, itself included (`EnoughAnswersEndTheWaitWhileANodeIsSilent`). A node that misses a later revision that way follows it once it runs.
+
 **Side effect.** Joins have their earlier timing in the simulator again. `many-faults`, `fallback-small-calls` and `random-loss` therefore give the results of 0.6.0, and have lost the marks that the shift had made necessary.
 `link-stall` is again the expected failure that it was in 0.6.0: it had passed only by that shift. None of this fixes what those seeds showed.
 

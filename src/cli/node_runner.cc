@@ -112,8 +112,10 @@ bool follow_directory(const node::NodeOptions& options, bool is_registered,
 void run_following_node(const node::NodeOptions& options, const NodeFunction& run_node) {
   const ClusterKeys keys = cluster::load_cluster_keys(options.keys_file);
   const io::SignalReader signals{SIGHUP, SIGINT, SIGTERM};
+  // The node does not wait for the requests to silent directory nodes.
+  fleet::RevisionPoll poll(fleet::list_config_nodes(*options.config_source->get_state().config));
   fleet::select_start_config(*options.config_source, options.name, keys,
-                             directory::RecordDatabase::exists(options.data_directory));
+                             directory::RecordDatabase::exists(options.data_directory), poll);
   const std::vector<NodeSummary> nodes = cluster::list_nodes(options.config_source->load_config());
   // The node reports that error.
   if (cluster::find_node(nodes, options.name) == nullptr) return run_node(options);

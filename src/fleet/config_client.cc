@@ -9,6 +9,7 @@
 #include "cluster/config_error.h"
 #include "cluster/key_roles.h"
 #include "fleet/config_store.h"
+#include "fleet/revision_poll.h"
 #include "io/clock.h"
 #include "membership/placement.h"
 
@@ -130,25 +131,7 @@ RevisionReport fetch_revision(const SocketAddress& node) {
 }
 
 std::vector<NodeRevision> fetch_revisions(const std::vector<SocketAddress>& nodes) {
-  std::vector<std::optional<RevisionReport>> reports(nodes.size());
-  std::string first_error;
-  admin::visit_concurrently(nodes.size(), [&](size_t index) {
-    try {
-      reports[index] = fetch_revision(nodes[index]);
-    } catch (const HttpError& error) {
-      if (index == 0) first_error = error.what();
-    }
-  });
-  std::vector<NodeRevision> answers;
-  for (size_t index = 0; index < nodes.size(); ++index) {
-    if (reports[index]) answers.push_back({nodes[index], *reports[index]});
-  }
-  if (answers.empty())
-    throw HttpError(503, "no directory node that stores the cluster file answers: " + first_error);
-  std::ranges::stable_sort(answers, std::greater(), [](const NodeRevision& answer) {
-    return std::pair(answer.report.version.revision, answer.report.is_confirmed);
-  });
-  return answers;
+  return RevisionPoll(nodes).wait_for_answers(nodes.size());
 }
 
 ServedConfig fetch_config(const SocketAddress& node, const ClusterConfig* current,

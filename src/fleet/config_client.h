@@ -21,8 +21,7 @@ struct NodeRevision {
   RevisionReport report;
 };
 
-// Asks `nodes` concurrently. Returns the answers with the latest revision first, and of those the
-// confirmed ones first. Throws admin::HttpError if there is none.
+// Waits for all of `nodes`. See RevisionPoll.
 std::vector<NodeRevision> fetch_revisions(const std::vector<SocketAddress>& nodes);
 
 // See open_signed_config for `current` and `keys`. Throws admin::HttpError or cluster::ConfigError.

@@ -9,8 +9,8 @@
 #include "cluster/find_node.h"
 #include "cluster/key_roles.h"
 #include "cluster/node_list.h"
-#include "fleet/config_client.h"
 #include "fleet/local_host.h"
+#include "membership/protocol.h"
 
 namespace listcast::fleet {
 namespace {
@@ -36,9 +36,11 @@ cluster::VersionedConfig fetch_trusted_file(const SocketAddress& node, const Clu
   }
 }
 
-FilePointer fetch_later_file(const cluster::ConfigSource::State& state,
-                             const cluster::ClusterKeys& keys) {
-  const NodeRevision latest = fetch_revisions(list_config_nodes(*state.config)).front();
+FilePointer fetch_later_file(const cluster::ConfigSource::State& state, const std::string& name,
+                             const cluster::ClusterKeys& keys, RevisionPoll& poll) {
+  const size_t answer_count = membership::get_quorum_size(state.config->directories.size()) -
+                              (is_directory(*state.config, name) ? 1 : 0);
+  const NodeRevision latest = poll.wait_for_answers(answer_count).front();
   if (!latest.report.supersedes(state.files.followed.get())) return nullptr;
   return std::make_shared<cluster::VersionedConfig>(
       fetch_trusted_file(latest.node, *state.config, keys));
@@ -69,7 +71,7 @@ std::optional<std::string> find_start_problem(const ClusterConfig& previous,
 }
 
 void select_start_config(cluster::ConfigSource& source, const std::string& name,
-                         const cluster::ClusterKeys& keys, bool has_database) {
+                         const cluster::ClusterKeys& keys, bool has_database, RevisionPoll& poll) {
   const cluster::ConfigSource::State state = source.get_state();
   const ClusterConfig& local = *state.config;
   const ClusterConfig& installed = state.files.installed->config;
@@ -79,7 +81,7 @@ void select_start_config(cluster::ConfigSource& source, const std::string& name,
                                     !find_start_problem(installed, installed, name, keys);
   FilePointer followed = needs_installed_file ? nullptr : state.files.followed;
   try {
-    if (const FilePointer file = fetch_later_file(state, keys)) {
+    if (const FilePointer file = fetch_later_file(state, name, keys, poll)) {
       const ClusterConfig& previous = needs_installed_file ? installed : local;
       const ClusterConfig next = source.preview_config(file).config;
       std::optional<std::string> problem = find_start_problem(previous, next, name, keys);

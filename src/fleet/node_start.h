@@ -3,6 +3,7 @@
 
 #include "cluster/cluster_keys.h"
 #include "cluster/config_source.h"
+#include "fleet/revision_poll.h"
 
 namespace listcast::fleet {
 
@@ -13,9 +14,10 @@ std::optional<std::string> find_start_problem(const cluster::ClusterConfig& prev
                                               const std::string& name,
                                               const cluster::ClusterKeys& keys);
 
-// Asks the directory for what a node with a cluster file has missed, and gives `source` the latest
-// file with which the node can start. `has_database` is about a directory node's data directory.
+// Gives `source` the latest file with which the node can start, of those that a majority of the
+// directory nodes have. `poll` asks those of its cluster file. `has_database` is about a directory
+// node's data directory.
 void select_start_config(cluster::ConfigSource& source, const std::string& name,
-                         const cluster::ClusterKeys& keys, bool has_database);
+                         const cluster::ClusterKeys& keys, bool has_database, RevisionPoll& poll);
 
 }  // namespace listcast::fleet
