@@ -105,8 +105,8 @@ bool GatewayCore::is_between_calls() const {
   return !resources_->timers.has_ready_timer() && resources_->input_timers.has_ready_timer();
 }
 
-Duration GatewayCore::get_round_interval() const {
-  return resources_->hold_policy.get_round_interval();
+Duration GatewayCore::get_round_interval(TimePoint now) const {
+  return resources_->hold_policy.get_round_interval(now);
 }
 
 TimePoint GatewayCore::get_next_deadline() const {

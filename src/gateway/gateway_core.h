@@ -76,7 +76,7 @@ class GatewayCore {
   // it.
   bool is_between_calls() const;
   // See HoldPolicy::get_round_interval.
-  Duration get_round_interval() const;
+  Duration get_round_interval(TimePoint now) const;
   TimePoint get_next_deadline() const;
 
   void set_config(TimePoint now, std::shared_ptr<const GatewayConfig> config);

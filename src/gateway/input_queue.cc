@@ -21,7 +21,13 @@ constexpr Duration kMarginStep = 20us;
 constexpr double kIdleUtilization = 0.05;
 constexpr double kBusyUtilization = 0.12;
 // Half of the burst of a browser's pacer.
-constexpr Duration kMaxRoundInterval = 1ms;
+constexpr Duration kShortRoundInterval = 1ms;
+// Up to this utilization, wakeups are a large part of a thread's time, and a packet hardly waits
+// for other calls' turns (journal/gateway-long-rounds.md).
+constexpr double kMaxLongRoundUtilization = 0.4;
+constexpr Duration kLongRoundInterval = 2ms;
+// Spans the steps of a join, and the NACKs of a link with 0.5% loss.
+constexpr Duration kShortRoundTimeout = 250ms;
 // Above it, a packet waits for the others' turns at both of its gateways, and rounds are twice as
 // frequent to make up for that.
 constexpr double kQueueingUtilization = 0.6;
@@ -42,16 +48,28 @@ Duration HoldPolicy::get_duration() const {
                   kDelayBudget - margin_);
 }
 
-Duration HoldPolicy::get_round_interval() const {
+TimePoint HoldPolicy::get_deadline(TimePoint arrival_time, Duration duration) const {
+  const TimePoint end_time = arrival_time + duration;
+  return end_time - end_time.time_since_epoch() %
+                        std::max(get_round_interval(arrival_time), kShortRoundInterval);
+}
+
+void HoldPolicy::request_short_rounds(TimePoint now) {
+  short_round_end_time_ = std::max(short_round_end_time_, now + kShortRoundTimeout);
+}
+
+Duration HoldPolicy::get_round_interval(TimePoint now) const {
   if (utilization_ <= kIdleUtilization) return 0ns;
-  return utilization_ > kQueueingUtilization ? kMaxRoundInterval / 2 : kMaxRoundInterval;
+  if (utilization_ > kQueueingUtilization) return kShortRoundInterval / 2;
+  const bool is_long = utilization_ <= kMaxLongRoundUtilization && now >= short_round_end_time_ &&
+                       get_duration() >= kLongRoundInterval;
+  return is_long ? kLongRoundInterval : kShortRoundInterval;
 }
 
 void InputQueue::add_datagram(TimePoint arrival_time, const IceRoute& route, ByteView datagram) {
   if (datagrams_.get_count() == 0) {
-    // Whole milliseconds let one wakeup serve several calls.
-    deadline_ = std::chrono::floor<std::chrono::milliseconds>(
-        arrival_time + (has_local_receivers_ ? policy_.get_duration() : 0ns));
+    deadline_ =
+        policy_.get_deadline(arrival_time, has_local_receivers_ ? policy_.get_duration() : 0ns);
     timer_.schedule_round(deadline_);
   }
   // A receiver's jitter buffer grows by the time that a repair takes.

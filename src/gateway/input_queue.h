@@ -55,15 +55,21 @@ class HoldPolicy {
   // A call's turn has come `lateness` after its deadline.
   void add_turn(Duration lateness);
   Duration get_duration() const;
+  // Returns the end of a hold of at most `duration`. It is the start of a round, so that one wakeup
+  // serves several calls.
+  TimePoint get_deadline(TimePoint arrival_time, Duration duration) const;
+  // For work whose delay matters more than that of media: a handshake, a repair or a pacer's turn.
+  void request_short_rounds(TimePoint now);
   // Datagrams gather between rounds, so that they are read and sent on in batches, and their
   // senders wake no thread. 0 for an idle thread, which handles each as it arrives.
-  Duration get_round_interval() const;
+  Duration get_round_interval(TimePoint now) const;
 
  private:
   double utilization_ = 1;
   bool is_shedding_ = false;
   // A high percentile of the turns' lateness.
   Duration margin_{};
+  TimePoint short_round_end_time_;
 };
 
 // Holds the media of one call's browsers briefly. The call is then handled in one pass, while its

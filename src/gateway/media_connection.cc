@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "gateway/resumption_record.h"
+#include "rtp/rtcp.h"
 
 namespace listcast::gateway {
 namespace {
@@ -50,7 +51,9 @@ MediaConnection::MediaConnection(TimePoint now, CoreResources& resources, Handle
             has_sent_datagram_ = true;
             ice_.send_batch(batch, datagram_size);
           },
-          handler, resources.counters) {}
+          handler, resources.counters) {
+  resources.hold_policy.request_short_rounds(now);
+}
 
 void MediaConnection::handle_offer(const OfferMessage& message) {
   post_negotiation_job([this, message]() -> JobQueue::Task {
@@ -111,6 +114,7 @@ void MediaConnection::finish_negotiation_job(TimePoint now, const JobQueue::Task
 }
 
 void MediaConnection::apply_offer(TimePoint now, const OfferRequest& request) {
+  resources_.hold_policy.request_short_rounds(now);
   LocalTracks::check_publications(request.publications);
   needs_close_notice_ = request.needs_close_notice;
   accepts_data_channels_ |= request.options.accepts_data_channels;
@@ -185,6 +189,8 @@ bool MediaConnection::handle_datagram(TimePoint now, TimePoint arrival_time, Byt
     return false;
   }
   if (is_closed_) return false;
+  if (!connection_.is_connected() || rtp::starts_with_nack(datagram))
+    resources_.hold_policy.request_short_rounds(now);
   const bool is_data = data_ && webrtc::DtlsRecordLayer::has_data(datagram);
   if (!is_data && webrtc::is_dtls(datagram)) {
     // The first flight can overtake the answer to a local offer, and is then repeated.
@@ -240,6 +246,7 @@ void MediaConnection::handle_timeout(TimePoint now) {
     dtls_.handle_timeout(now);
   }
   connection_.handle_timeout(now);
+  if (connection_.get_downlink().is_pacing()) resources_.hold_policy.request_short_rounds(now);
   if (std::exchange(has_sent_datagram_, false))
     keepalive_time_ = get_next_tick(now, kHeartbeatInterval);
 }

@@ -130,8 +130,8 @@ void MediaThread::set_polling(bool is_polling) {
 
 // A sleep before sparse input would only add a wakeup, so the thread polls while input is dense.
 void MediaThread::read_input() {
-  const Duration interval = core_->get_round_interval();
   const TimePoint start_time = io::read_clock();
+  const Duration interval = core_->get_round_interval(start_time);
   if (!is_polling_ || interval == 0ns) {
     set_polling(false);
     const Duration wait_duration = loop_.get_wait_duration();

@@ -156,7 +156,7 @@ void Downlink::handle_timeout(TimePoint now) {
     }
     duplicate_time_ = duplicates_.empty() ? kNever : duplicates_.front().first;
   }
-  if (queued_bytes_ > 0 || probe_end_time_ != kNever) release_paced_packets(now);
+  if (is_pacing()) release_paced_packets(now);
   if (now >= flush_time_) flush_packets(now);
 }
 
@@ -180,7 +180,7 @@ void Downlink::release_paced_packets(TimePoint now) {
 
 TimePoint Downlink::get_next_deadline() const {
   const TimePoint deadline = std::min(flush_time_, duplicate_time_);
-  if (queued_bytes_ == 0 && probe_end_time_ == kNever) return deadline;
+  if (!is_pacing()) return deadline;
   if (!pacer_) return {};
   return std::min(deadline, pacer_->get_available_time(0));
 }

@@ -54,6 +54,8 @@ class Downlink {
   void handle_receiver_estimate(TimePoint now, double bits_per_second);
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const;
+  // Whether packets or a probe wait for the pacer.
+  bool is_pacing() const { return queued_bytes_ > 0 || probe_end_time_ != kNever; }
 
   void set_demand(congestion::Demand demand) { controller_.set_demand(demand); }
   // Makes is_overloaded true, for video that the gateway has no processor time for.

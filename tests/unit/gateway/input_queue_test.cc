@@ -82,11 +82,30 @@ TEST(HoldPolicyTest, RoundsGatherInputOnlyUnderLoadAndLessOfItNearTheCapacity) {
   const auto get_interval = [](double utilization) {
     HoldPolicy policy;
     policy.set_load({.recent_utilization = {.total = utilization}}, false);
-    return policy.get_round_interval();
+    return policy.get_round_interval(TimePoint(1s));
   };
   EXPECT_EQ(get_interval(0.02), 0ns);
-  EXPECT_EQ(get_interval(0.3), 1ms);
+  EXPECT_EQ(get_interval(0.06), 1ms);
+  EXPECT_EQ(get_interval(0.3), 2ms);
+  EXPECT_EQ(get_interval(0.5), 1ms);
   EXPECT_EQ(get_interval(0.8), 500us);
+}
+
+TEST(HoldPolicyTest, RoundsAreShortAfterARequest) {
+  HoldPolicy policy;
+  policy.set_load({.recent_utilization = {.total = 0.3}}, false);
+  policy.request_short_rounds(TimePoint(1s));
+  EXPECT_EQ(policy.get_round_interval(TimePoint(1200ms)), 1ms);
+  EXPECT_EQ(policy.get_round_interval(TimePoint(1300ms)), 2ms);
+}
+
+TEST(HoldPolicyTest, HoldEndsAtTheLastRoundWithinItsDuration) {
+  HoldPolicy policy;
+  policy.set_load({.recent_utilization = {.total = 0.3}}, false);
+  EXPECT_EQ(policy.get_deadline(TimePoint(11'900us), 6ms), TimePoint(16ms));
+  EXPECT_EQ(policy.get_deadline(TimePoint(12ms), 6ms), TimePoint(18ms));
+  policy.request_short_rounds(TimePoint(11ms));
+  EXPECT_EQ(policy.get_deadline(TimePoint(11'900us), 6ms), TimePoint(17ms));
 }
 
 TEST(HoldPolicyTest, GrowsWithTheNeedForProcessorTime) {
