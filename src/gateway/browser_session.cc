@@ -329,7 +329,11 @@ void BrowserSession::handle_tick() {
 
   const TimePoint receive_time = media_.get_ice_session().get_receive_time();
   if (now_ >= heartbeat_time_) {
-    heartbeat_time_ = get_next_tick(now_, MediaConnection::kHeartbeatInterval, heartbeat_time_);
+    constexpr Duration kInterval = MediaConnection::kHeartbeatInterval;
+    heartbeat_time_ = tick_phase_.find_next_tick(now_, kInterval)
+                          .value_or(get_next_tick(now_, kInterval, heartbeat_time_));
+    if (client_) client_->member.set_tick_phase(tick_phase_);
+    uplink_.get_peer_connection().set_tick_phase(tick_phase_);
     if (client_ && !is_backlogged()) {
       if (const HeartbeatEvent heartbeat = create_heartbeat();
           state_ != State::kActive || heartbeat_schedule_.admit_heartbeat(heartbeat))
@@ -352,7 +356,7 @@ void BrowserSession::handle_tick() {
 }
 
 void BrowserSession::update_working_set() {
-  working_set_time_ = now_ + kWorkingSetInterval;
+  working_set_time_ = tick_phase_.get_next_time(now_, kWorkingSetInterval);
   WorkingSet& set = client_->reset_working_set();
   set.add_members(*this, media_);
   set.add_members(second_connection_, probe_);

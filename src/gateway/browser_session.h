@@ -32,6 +32,7 @@ class BrowserSession final : MediaConnection::Handler,
     heartbeat_time_ = tick_time_ = {};
     timer_.wake();
   }
+  void set_tick_phase(TickPhase phase) { tick_phase_ = phase; }
   // Asks a member to move, and closes any other connection.
   void send_drain_notice(TimePoint now);
   // Whether send_drain_notice has yet to be called on this open connection.
@@ -159,6 +160,7 @@ class BrowserSession final : MediaConnection::Handler,
   // The time of the call in progress.
   TimePoint now_;
   TimePoint tick_time_;
+  TickPhase tick_phase_;
   State state_ = State::kNew;
   // Of the join, verified or not, or of the resumption.
   std::string call_name_;

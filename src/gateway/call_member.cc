@@ -155,7 +155,8 @@ void CallMember::handle_timeout(TimePoint now) {
     if (can_report()) report_changes();
   }
   if (now < report_time_) return;
-  report_time_ = get_next_tick(now, kReportInterval, report_time_);
+  report_time_ = tick_phase_.find_next_tick(now, kReportInterval)
+                     .value_or(get_next_tick(now, kReportInterval, report_time_));
   if (core_.get_state() != MembershipState::kJoined) return;
   update_downlink_limit();
   request_idle_keyframes();
@@ -251,7 +252,7 @@ uint32_t CallMember::get_highest_member_id() const {
 void CallMember::report_record() {
   if (now_ < first_record_time_) return;
   recorded_member_id_ = get_highest_member_id();
-  record_time_ = now_ + kMinRecordInterval;
+  record_time_ = tick_phase_.get_next_time(now_, kMinRecordInterval);
   std::string state = core_.export_state();
   if (state == reported_state_ && now_ < record_renewal_time_) return;
   record_renewal_time_ = now_ + kRecordRenewalInterval;
@@ -260,7 +261,7 @@ void CallMember::report_record() {
 
 void CallMember::report_quality() {
   using enum ReachabilityMonitor::Status;
-  quality_report_time_ = now_ + kQualityInterval;
+  quality_report_time_ = tick_phase_.get_next_time(now_, kQualityInterval);
   std::vector<QualityMeter::Expectation> others;
   // Unlike a browser, it cannot follow to a gateway on the other side of a partition.
   bool hears_sdk_member = false;

@@ -66,6 +66,7 @@ class CallMember final : private Listener {
   bool is_leave_postponed() const { return leave_deadline_.has_value(); }
   // Calls Handler::handle_state no earlier than `time`.
   void postpone_record(TimePoint time) { first_record_time_ = time; }
+  void set_tick_phase(TickPhase phase) { tick_phase_ = phase; }
 
   // Whether the core knows every member that the browser does. A resumed one may not yet.
   bool has_current_roster() const {
@@ -151,6 +152,7 @@ class CallMember final : private Listener {
   bool has_outdated_tracks_ = false;
   ReachabilityMonitor::Status reported_reachability_ = ReachabilityMonitor::Status::kUnknown;
   TimePoint change_report_time_;
+  TickPhase tick_phase_;
   TimePoint report_time_;
   TimePoint quality_report_time_;
   TimePoint record_time_;

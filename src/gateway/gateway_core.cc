@@ -139,8 +139,11 @@ void GatewayCore::measure_load(TimePoint now) {
                                           resources.counters.sent_packet_count,
                           .video_packet_count = resources.video.get_served_count()});
   resources.video.update_layers(now, load_meter_.get_load());
-  if (times.cpu_time > 0ns)
+  if (times.cpu_time > 0ns) {
     resources.hold_policy.set_load(load_meter_.get_load(), resources.video.is_shedding());
+    for (size_t index = 0; const auto& [id, session] : sessions_)
+      session->set_tick_phase(TickPhase(index++));
+  }
   Admission::State state{.load = load_meter_.get_load(),
                          .limited_member_count = resources.video.count_limited_receivers(),
                          .peer_count = standby_peer_count_};

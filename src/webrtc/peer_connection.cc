@@ -241,7 +241,8 @@ void PeerConnection::handle_rtp(TimePoint arrival_time, const rtp::Packet& packe
   if (sequence.get_remaining_size() >= sizeof(uint16_t)) {
     last_received_ssrc_ = packet.ssrc;
     arrivals_.add_packet(arrival_time, rtp::read_big_endian_16(sequence));
-    feedback_time_ = std::min(feedback_time_, now_ + kFeedbackInterval);
+    if (feedback_time_ == kNever)
+      feedback_time_ = tick_phase_.get_next_time(now_, kFeedbackInterval);
     if (arrivals_.is_half_full()) send_transport_feedback();
   } else if (extension_ids_.transport_sequence == 0) {
     stream_loss_.add_packet(arrival_time, packet.ssrc, packet.sequence);

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "base/tick_phase.h"
 #include "rtp/source_packet.h"
 #include "webrtc/arrival_log.h"
 #include "webrtc/layer_activity.h"
@@ -108,6 +109,8 @@ class PeerConnection {
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const;
 
+  // Of the transport-wide feedback.
+  void set_tick_phase(TickPhase phase) { tick_phase_ = phase; }
   // Sends an empty receiver report, which shows the browser that an idle path works.
   void send_keepalive();
   void request_keyframe(TimePoint now, const std::string& mid, size_t layer);
@@ -229,6 +232,7 @@ class PeerConnection {
 
   // Absent until there has been a limit.
   std::optional<uint64_t> uplink_limit_;
+  TickPhase tick_phase_;
   TimePoint feedback_time_ = kNever;
   TimePoint request_time_ = kNever;
   TimePoint report_time_;
