@@ -64,6 +64,8 @@ struct ClientSession {
   std::map<uint64_t, MessageState> messages;
 
   bool is_watching = false;
+  // Whether its latest poll was announced to the peers. See WatchAnnouncements.
+  bool is_watch_announced = false;
   bool needs_ticket_keys = false;
   bool accepts_chunks = false;
   uint8_t push_count = 0;

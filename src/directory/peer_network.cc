@@ -233,9 +233,17 @@ bool PeerNetwork::is_isolated() const {
 }
 
 unsigned PeerNetwork::get_webhook_slots(const Shard& shard) const {
+  return select_voting_slots(shard, &Peer::has_webhook);
+}
+
+unsigned PeerNetwork::get_announcement_slots(const Shard& shard) const {
+  return select_voting_slots(shard, &Peer::accepts_announcements);
+}
+
+unsigned PeerNetwork::select_voting_slots(const Shard& shard, bool Peer::*property) const {
   unsigned slot_mask = 0;
   for (size_t slot = 0; slot < shard.nodes.size(); ++slot)
-    slot_mask |= peers_[shard.nodes[slot]].has_webhook ? 1U << slot : 0;
+    slot_mask |= peers_[shard.nodes[slot]].*property ? 1U << slot : 0;
   return slot_mask & ~get_unavailable_slots(shard);
 }
 
@@ -409,6 +417,7 @@ void PeerNetwork::complete_challenge(NodeIndex destination, proto::Challenge& ch
   challenge.set_is_disk_stalled(store_.is_disk_stalled());
   challenge.set_has_webhook(context_.options.has_webhook);
   challenge.set_keeps_room_state(true);
+  challenge.set_accepts_announcements(true);
   challenge.set_previous_placement_hash(store_.get_previous_placement_hash());
   *challenge.mutable_disk() = store_.get_directory_id().make_claim();
   *challenge.mutable_keys() = key_summary_;
@@ -461,6 +470,7 @@ void PeerNetwork::record_peer_state(NodeIndex sender, const proto::Challenge& ch
   peer.is_disk_stalled = challenge.is_disk_stalled();
   peer.has_webhook = challenge.has_webhook();
   peer.keeps_room_state = challenge.keeps_room_state();
+  peer.accepts_announcements = challenge.accepts_announcements();
   peer.loaded_token_keys.assign(challenge.loaded_token_keys().begin(),
                                 challenge.loaded_token_keys().end());
   peer.unreachable_name_hashes = {challenge.unreachable_nodes().begin(),

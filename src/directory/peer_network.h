@@ -29,6 +29,7 @@ enum class MessageType : uint8_t {
   // Both carry a TimelineChange.
   kTimelineChange,
   kTimelineReceipt,
+  kWatchAnnouncement,
 };
 
 // Carries messages between the directory nodes, and tracks each peer's boot id. A boot id
@@ -89,6 +90,8 @@ class PeerNetwork final : private link::EndpointHandler {
   bool has_restarted_without_key(const Shard& shard, uint32_t fingerprint) const;
   // Returns a bit for each slot of a voting peer with a webhook.
   unsigned get_webhook_slots(const Shard& shard) const;
+  // Returns a bit for each slot of a voting peer that handles a WatchAnnouncement.
+  unsigned get_announcement_slots(const Shard& shard) const;
   Duration get_retransmission_timeout(NodeIndex node) const;
   // Returns the largest timeout of the shard's reachable replicas.
   Duration get_retransmission_timeout(const Shard& shard) const;
@@ -148,6 +151,7 @@ class PeerNetwork final : private link::EndpointHandler {
     bool is_disk_stalled = false;
     bool has_webhook = false;
     bool keeps_room_state = true;
+    bool accepts_announcements = false;
     bool accepts_admin_token = true;
     KeyAgreement key_agreement = KeyAgreement::kCompatible;
     std::string recovered_shards;
@@ -159,6 +163,7 @@ class PeerNetwork final : private link::EndpointHandler {
   void handle_established(TimePoint now, link::Session& session) override;
   void handle_record(TimePoint now, link::Session& session, uint8_t type, ByteView record) override;
 
+  unsigned select_voting_slots(const Shard& shard, bool Peer::*property) const;
   void connect_peer(NodeIndex node, const SocketAddress& address);
   std::optional<NodeIndex> find_initiator(ByteView credential) const;
   Payload encode_message(const google::protobuf::MessageLite& message) const;

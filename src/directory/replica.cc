@@ -58,7 +58,8 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
                   [this](Shard& shard) {
                     recovery_.report_old_disks(shard, context_.placement.shard_names[shard.index]);
                   }),
-        watches_(context_, store_, network_, proposer_, presence_, expiry_, receipts_),
+        announcements_(context_, network_, environment.client_sink),
+        watches_(context_, store_, network_, proposer_, presence_, expiry_, receipts_, announcements_),
         notifier_(context_, store_, network_, proposer_, watches_, environment.client_sink,
                   environment.relay_sink),
         clients_(context_, network_, archive_, watches_, expiry_, notifier_, receipts_,
@@ -82,6 +83,7 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
     anti_entropy_.handle_timeout();
     learner_.handle_timeout();
     watches_.handle_timeout();
+    announcements_.handle_timeout();
     expiry_.handle_timeout();
     empty_calls_.handle_timeout();
     notifier_.handle_timeout();
@@ -100,7 +102,7 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
     if (network_.has_local_messages() || store_.has_startable_batch()) return context_.now;
     return std::min({purger_.get_next_deadline(), recovery_.get_next_deadline(),
                      anti_entropy_.get_next_deadline(), learner_.get_next_deadline(),
-                     watches_.get_next_deadline(), proposer_.get_next_deadline(),
+                     watches_.get_next_deadline(), announcements_.get_next_deadline(), proposer_.get_next_deadline(),
                      network_.get_next_deadline(), expiry_.get_next_deadline(),
                      notifier_.get_next_deadline(), outbox_.get_next_deadline(),
                      archive_.get_next_deadline(), clients_.get_next_deadline(),
@@ -333,6 +335,11 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
         return dispatch_message<proto::Delivery>(
             sender, bytes,
             [&](Shard&, size_t, auto& delivery) { notifier_.handle_delivery(delivery); });
+      case MessageType::kWatchAnnouncement:
+        return dispatch_message<proto::WatchAnnouncement>(
+            sender, bytes, [&](Shard& shard, size_t, auto& announcement) {
+              announcements_.handle_announcement(shard, announcement);
+            });
       case MessageType::kPresenceQuery:
         return dispatch_message<proto::PresenceReport>(
             sender, bytes, [&](Shard& shard, size_t slot, auto& query) {
@@ -398,6 +405,7 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
   EmptyCallExpiry empty_calls_;
   MemberExpiry expiry_;
   CommitReceipts receipts_;
+  WatchAnnouncements announcements_;
   WatchService watches_;
   ChangeNotifier notifier_;
   ClientService clients_;

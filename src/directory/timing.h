@@ -19,6 +19,8 @@ inline constexpr Duration kPauseThreshold = 4s;
 inline constexpr Duration kRetransmissionMargin = 80ms;
 // A message can wait this long, in a queue or to share a datagram, and cause no retransmission.
 inline constexpr Duration kMaxMessageDelay = kRetransmissionMargin / 2;
+// Time for the proposer's push, its acknowledgement and the report, at a 340 ms round trip.
+inline constexpr Duration kStandbyPushDelay = 550ms;
 // The time that a node may spend on a request, so that its client still reports the outcome within
 // membership::kOutcomeTimeout. A request that no accept has carried by then is refused, and a disk
 // whose write takes longer is stalled.

@@ -6,6 +6,7 @@
 #include "base/assert.h"
 #include "directory/call_record.h"
 #include "directory/fair_share.h"
+#include "directory/timing.h"
 #include "membership/protocol.h"
 #include "membership/roster_codec.h"
 
@@ -16,8 +17,6 @@ namespace {
 // limit, so that a client gets the roster within 2 s of becoming reachable again.
 constexpr Duration kPushMargin = 200ms;
 constexpr Duration kMaxPushInterval = 800ms;
-// Time for the proposer's push, its acknowledgement and the report, at a 340 ms round trip.
-constexpr Duration kStandbyPushDelay = 550ms;
 constexpr uint8_t kEarlyPushCount = 2;
 // Limits the pushes that timers cause to about half a core, which repeats those of 50,000 clients
 // that are cut off in time.
@@ -67,7 +66,7 @@ bool has_informed_successor(const ClientSession& client, std::span<ClientSession
 
 WatchService::WatchService(NodeContext& context, RegisterStore& store, PeerNetwork& network,
                            Proposer& proposer, Presence& presence, MemberExpiry& expiry,
-                           CommitReceipts& receipts)
+                           CommitReceipts& receipts, WatchAnnouncements& announcements)
     : context_(context),
       store_(store),
       network_(network),
@@ -75,6 +74,7 @@ WatchService::WatchService(NodeContext& context, RegisterStore& store, PeerNetwo
       presence_(presence),
       expiry_(expiry),
       receipts_(receipts),
+      announcements_(announcements),
       push_limiter_(kMaxTimedPushesPerSecond, kMaxTimerBurst) {}
 
 void WatchService::handle_poll(ClientSession& client, const membership::proto::Request& request) {
@@ -88,6 +88,13 @@ void WatchService::handle_poll(ClientSession& client, const membership::proto::R
   client.poll_time = now;
   if (!client.is_watching && !add_watcher(call, client, entry)) return;
   store_address(client);
+  announcements_.handle_watcher(client);
+  if (is_poll) {
+    client.is_watch_announced =
+        request.defers_other_watches() && announcements_.announce_watch(client, /*is_update=*/false);
+  } else if (client.is_watch_announced) {
+    announcements_.announce_watch(client, /*is_update=*/true);
+  }
 
   const Commit* commit = entry != nullptr ? entry->commit.get() : nullptr;
   if (commit != nullptr && client.roster_version == 0) observe_join(client, *commit->value);
@@ -185,6 +192,7 @@ void WatchService::handle_new_commit(Shard& shard, const std::string& call_name,
                                      std::span<const uint64_t> served_incarnations) {
   const Commit& commit = *shard.find_register(call_name)->commit;
   const uint64_t version = commit.value->version();
+  announcements_.handle_value(call_name);
   const auto call = calls_.find(call_name);
   if (call == calls_.end()) return;
   for (ClientSession* client : call->second.watchers) {
@@ -195,7 +203,9 @@ void WatchService::handle_new_commit(Shard& shard, const std::string& call_name,
     }
     if (!is_behind(*client, version)) continue;
     client->push_count = 0;
-    if (std::ranges::count(served_incarnations, client->incarnation) == 0) {
+    // The proposer may serve only an announced member's previous host.
+    if (client->is_watch_announced ||
+        std::ranges::count(served_incarnations, client->incarnation) == 0) {
       push_commit(*client, commit, false);
     } else if (client->push_time > context_.now + kStandbyPushDelay) {
       schedule_push(*client, context_.now + kStandbyPushDelay);
@@ -220,7 +230,9 @@ void WatchService::handle_delivery(const proto::Delivery& delivery) {
   const auto call = calls_.find(delivery.call_name());
   if (call == calls_.end()) return;
   for (ClientSession* client : call->second.watchers) {
-    if (std::ranges::count(delivery.incarnations(), client->incarnation) == 0) continue;
+    if (client->is_watch_announced ||
+        std::ranges::count(delivery.incarnations(), client->incarnation) == 0)
+      continue;
     client->roster_version = std::max(client->roster_version, delivery.version());
     // Should a later version be waiting, its own delay starts now.
     client->push_time = kNever;
@@ -232,6 +244,7 @@ void WatchService::handle_delivery(const proto::Delivery& delivery) {
 }
 
 void WatchService::handle_accept(const std::string& call_name) {
+  announcements_.handle_value(call_name);
   if (const auto call = calls_.find(call_name); call != calls_.end()) {
     schedule_repair(call_name, call->second, context_.now + kRepairDelay);
   }
@@ -239,6 +252,7 @@ void WatchService::handle_accept(const std::string& call_name) {
 
 std::map<MemberId, MemberTracks> WatchService::poll_tracks(const std::string& call_name,
                                                            const proto::CallValue& value) {
+  announcements_.notify_members(call_name);
   std::map<MemberId, MemberTracks> answers;
   for (ClientSession* client : get_watchers(call_name)) {
     const proto::MemberSecret* member = find_member(value, client->incarnation);
@@ -262,6 +276,7 @@ std::set<MemberId> WatchService::push_message(const std::string& call_name,
                                               const membership::proto::BackendMessage& message,
                                               const std::set<MemberId>& recipients) {
   const TimePoint now = context_.now;
+  announcements_.notify_members(call_name);
   std::set<MemberId> confirmations;
   for (ClientSession* client : get_watchers(call_name)) {
     const proto::MemberSecret* member = find_member(value, client->incarnation);
@@ -331,6 +346,7 @@ membership::proto::Response WatchService::add_watch_fields(ClientSession& client
   for (const cluster::SecretKey& key : context_.options.keys.ticket)
     response.mutable_ticket_key_ids()->push_back(static_cast<char>(key.id));
   client.needs_ticket_keys = false;
+  response.set_is_watch_announced(client.is_watch_announced);
   response.set_lacks_majority(!network_.has_majority(*client.shard));
   response.set_unavailable_replicas(network_.get_unavailable_slots(*client.shard));
   return response;

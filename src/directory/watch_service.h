@@ -7,6 +7,7 @@
 #include "directory/member_expiry.h"
 #include "directory/presence.h"
 #include "directory/proposer.h"
+#include "directory/watch_announcements.h"
 
 namespace listcast::directory {
 
@@ -15,7 +16,8 @@ namespace listcast::directory {
 class WatchService {
  public:
   WatchService(NodeContext& context, RegisterStore& store, PeerNetwork& network, Proposer& proposer,
-               Presence& presence, MemberExpiry& expiry, CommitReceipts& receipts);
+               Presence& presence, MemberExpiry& expiry, CommitReceipts& receipts,
+               WatchAnnouncements& announcements);
 
   // Handles a POLL or an ACKNOWLEDGE of an authorized client.
   void handle_poll(ClientSession& client, const membership::proto::Request& request);
@@ -75,6 +77,7 @@ class WatchService {
   Presence& presence_;
   MemberExpiry& expiry_;
   CommitReceipts& receipts_;
+  WatchAnnouncements& announcements_;
   absl::flat_hash_map<std::string, Call> calls_;
   absl::flat_hash_map<uint64_t, ClientSession*> watchers_;
   // Early attempts come first, because late ones mostly go to clients that are unreachable.

@@ -126,7 +126,8 @@ bool MembershipSession::resume(TimePoint now, const MemberCredentials& credentia
   unreachable_report_time_ = now + kUnreachableReportInterval;
   connections_.import_receipt(credentials.commit_receipt);
   connections_.start_watching(now);
-  connections_.open_connections(now, claims_.call, make_reconnect_datagram(secret_id_));
+  connections_.resume_connections(now, claims_.call, make_reconnect_datagram(secret_id_),
+                                  roster->find_member(member_id_)->locators.relays[0]);
   connections_.set_is_address_saved(now, false);
   adopt_roster(now, std::move(*roster), credentials.signed_roster);
   return true;

@@ -58,6 +58,59 @@ Duration ReplicaConnections::Connection::get_round_trip_time() const {
 void ReplicaConnections::open_connections(TimePoint now, const std::string& call_name,
                                           Bytes reconnect_datagram) {
   if (cluster_->directory_keys.empty()) return;
+  create_connections(call_name, std::move(reconnect_datagram));
+  open_needed_connections(now);
+}
+
+void ReplicaConnections::resume_connections(TimePoint now, const std::string& call_name,
+                                            Bytes reconnect_datagram, RelayId previous_relay) {
+  if (cluster_->directory_keys.empty()) return;
+  create_connections(call_name, std::move(reconnect_datagram));
+  if (const std::optional<size_t> first_rank = select_first_replica(now, previous_relay)) {
+    open_connection(now, *first_rank);
+    awaits_announcement_ = connections_.size() > 1;
+    for (size_t rank = 0; rank < get_quorum_size(connections_.size()); ++rank) {
+      if (rank == first_rank) continue;
+      connections_[rank].is_deferred = true;
+      connections_[rank].deadline =
+          now + SharedSessions::kBatchInterval + get_response_timeout(*first_rank);
+    }
+  }
+  open_needed_connections(now);
+}
+
+std::optional<size_t> ReplicaConnections::select_first_replica(TimePoint now,
+                                                               RelayId previous_relay) const {
+  if (shared_access_.sessions == nullptr) return std::nullopt;
+  const auto relay = std::ranges::find(cluster_->relays, previous_relay, &cluster::RelayNode::id);
+  std::optional<size_t> first_rank;
+  // Among equally near nodes, all members of a gateway select the same, and so share datagrams.
+  std::pair<Duration, std::string_view> first_key{Duration::max(), ""};
+  for (size_t rank = 0; rank < connections_.size(); ++rank) {
+    const Connection& connection = connections_[rank];
+    const auto rtt = shared_access_.sessions->find_round_trip_time(now, connection.address);
+    if (!rtt || (relay != cluster_->relays.end() &&
+                 relay->site == cluster::find_node(cluster_->directories, connection.node_name)->site))
+      continue;
+    if (const decltype(first_key) key{*rtt, connection.node_name}; key < first_key) {
+      first_key = key;
+      first_rank = rank;
+    }
+  }
+  return first_rank;
+}
+
+void ReplicaConnections::schedule_deferred_connections(TimePoint now, bool is_announced) {
+  for (Connection& connection : connections_) {
+    if (!connection.is_deferred) continue;
+    connection.deadline =
+        is_announced ? shared_access_.sessions->get_poll_time(connection.address, now) : now;
+    connection.is_deferred = is_announced;
+    review_time_ = now;
+  }
+}
+
+void ReplicaConnections::create_connections(const std::string& call_name, Bytes reconnect_datagram) {
   call_name_ = call_name;
   reconnect_datagram_ = std::move(reconnect_datagram);
   for (const size_t index : get_call_nodes(*cluster_, call_name)) {
@@ -66,7 +119,6 @@ void ReplicaConnections::open_connections(TimePoint now, const std::string& call
   }
   retry_limiter_ = TokenBucket(
       get_quorum_size(connections_.size()) / to_seconds(kMajorityRetryPeriod), connections_.size());
-  open_needed_connections(now);
 }
 
 void ReplicaConnections::start_watching(TimePoint now) {
@@ -151,7 +203,10 @@ void ReplicaConnections::report_timeout(TimePoint now, size_t rank) {
 
 void ReplicaConnections::set_has_requests(TimePoint now, bool has_requests) {
   if (has_requests_ && !has_requests && !connections_.empty()) review_time_ = now;
-  if (has_requests) backoff_start_ = now;
+  if (has_requests) {
+    backoff_start_ = now;
+    schedule_deferred_connections(now, /*is_announced=*/false);
+  }
   has_requests_ = has_requests;
 }
 
@@ -169,6 +224,8 @@ void ReplicaConnections::send_request(TimePoint now, size_t rank, proto::Request
       request.kind() == proto::Request::POLL || request.kind() == proto::Request::ACKNOWLEDGE;
   request.set_protocol_version(kProtocolVersion);
   request.set_accepts_chunks(true);
+  request.set_defers_other_watches(request.kind() == proto::Request::POLL && !connection.has_watch &&
+                                   awaits_announcement_);
   if (connection.channel && !is_poll) request.set_media_port(shared_access_.media_port);
   const bool has_credentials = !connection.is_authorized && !(is_poll && connection.omits_token);
   if (receipt_ && (is_receipt_imported_ ? has_credentials : !connection.is_authorized))
@@ -448,6 +505,8 @@ void ReplicaConnections::handle_response(TimePoint now, size_t rank,
         std::min(draw_poll_time(now, connection), connection.answer_time + kMaxPollInterval);
   }
   if (confirms_watch && !connection.has_watch) review_time_ = now;
+  if (confirms_watch && std::exchange(awaits_announcement_, false))
+    schedule_deferred_connections(now, response.is_watch_announced());
   // A replica that refuses the watch does not count towards the majority.
   if (confirms_watch || !is_watching_) {
     connection.unanswered_poll_count = 0;
@@ -484,6 +543,8 @@ void ReplicaConnections::handle_migration(TimePoint now, size_t rank) {
 void ReplicaConnections::open_connection(TimePoint now, size_t rank) {
   Connection& connection = connections_[rank];
   connection.state = State::kConnecting;
+  connection.is_deferred = false;
+  awaits_announcement_ = false;
   connection.open_time = now;
   connection.deadline = now + kConnectTimeout;
   if (shared_access_.sessions != nullptr) {
@@ -505,6 +566,8 @@ void ReplicaConnections::open_connection(TimePoint now, size_t rank) {
 }
 
 void ReplicaConnections::reopen_connection(TimePoint now, size_t rank) {
+  // The announcement names the address of the shared sessions.
+  schedule_deferred_connections(now, /*is_announced=*/false);
   close_connection(now, rank);
   open_connection(now, rank);
 }
@@ -635,13 +698,20 @@ void ReplicaConnections::send_poll(TimePoint now, size_t rank) {
 void ReplicaConnections::open_needed_connections(TimePoint now) {
   const size_t quorum_size = get_quorum_size(connections_.size());
   const auto is_live = [](const Connection& connection) {
-    return connection.state != State::kClosed && connection.state != State::kFailed;
+    return connection.is_deferred ||
+           (connection.state != State::kClosed && connection.state != State::kFailed);
   };
   size_t live_count = std::ranges::count_if(connections_, is_live);
   size_t preferred_count = 0;
   for (size_t rank = 0; rank < connections_.size(); ++rank) {
     const Connection& connection = connections_[rank];
-    if (connection.state == State::kClosed) {
+    if (connection.is_deferred) {
+      if (connection.deadline <= now) {
+        open_connection(now, rank);
+      } else {
+        review_time_ = std::min(review_time_, connection.deadline);
+      }
+    } else if (connection.state == State::kClosed) {
       const bool outranks_member = preferred_count < quorum_size;
       if (live_count < quorum_size || (outranks_member && connection.deadline <= now)) {
         open_connection(now, rank);

@@ -39,6 +39,10 @@ class ReplicaConnections final : private link::EndpointHandler {
 
   // A replica without a session asks for one with `reconnect_datagram`.
   void open_connections(TimePoint now, const std::string& call_name, Bytes reconnect_datagram);
+  // The same after start_watching, for a member whose previous host used `previous_relay`. With
+  // shared sessions, it watches one replica at once, and the others from their next polls on.
+  void resume_connections(TimePoint now, const std::string& call_name, Bytes reconnect_datagram,
+                          RelayId previous_relay);
   // The join is saved. Starts the periodic polls, which keep the replicas pushing rosters.
   void start_watching(TimePoint now);
   void close_connections(TimePoint now);
@@ -106,6 +110,9 @@ class ReplicaConnections final : private link::EndpointHandler {
     link::Session* session = nullptr;
     std::unique_ptr<SharedChannel> channel;
     State state = State::kClosed;
+    // It is kClosed until `deadline`, but counts towards the majority, because the watched replica
+    // announces this member to it.
+    bool is_deferred = false;
     // Whether the replica has accepted this session's token or incarnation.
     bool is_authorized = false;
     // A member's polls on a channel have no token until one is refused, so that more fit a
@@ -139,6 +146,11 @@ class ReplicaConnections final : private link::EndpointHandler {
   // The replica at `source` has no session with this client, and asks for one.
   void handle_reconnect_request(TimePoint now, const SocketAddress& source);
   void handle_response(TimePoint now, size_t rank, const proto::Response& response);
+  void create_connections(const std::string& call_name, Bytes reconnect_datagram);
+  // Returns the nearest replica that runs outside the site of `previous_relay`, which may be lost.
+  std::optional<size_t> select_first_replica(TimePoint now, RelayId previous_relay) const;
+  // The deferred connections open with their nodes' next polls if `is_announced`, or else now.
+  void schedule_deferred_connections(TimePoint now, bool is_announced);
   void open_connection(TimePoint now, size_t rank);
   void close_connection(TimePoint now, size_t rank);
   void reopen_connection(TimePoint now, size_t rank);
@@ -176,6 +188,8 @@ class ReplicaConnections final : private link::EndpointHandler {
   bool is_receipt_imported_ = false;
   std::vector<Connection> connections_;
   bool is_watching_ = false;
+  // The only open connection has yet to confirm its watch.
+  bool awaits_announcement_ = false;
   bool has_requests_ = false;
   bool is_address_saved_ = true;
   bool has_relay_ = true;

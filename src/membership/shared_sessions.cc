@@ -65,6 +65,26 @@ std::unique_ptr<SharedChannel> SharedSessions::open_channel(TimePoint now,
   return channel;
 }
 
+std::optional<Duration> SharedSessions::find_round_trip_time(TimePoint now,
+                                                             const SocketAddress& address) const {
+  const auto entry = nodes_.find(address);
+  if (entry == nodes_.end()) return std::nullopt;
+  const Node& node = entry->second;
+  if (!node.is_accepted.value_or(false) || now > node.receive_time + kPollInterval + kMaxAnswerAge)
+    return std::nullopt;
+  return node.session->get_statistics().smoothed_rtt;
+}
+
+TimePoint SharedSessions::get_poll_time(const SocketAddress& address,
+                                        TimePoint earliest_time) const {
+  const auto entry = nodes_.find(address);
+  return entry != nodes_.end() ? entry->second.get_poll_time(earliest_time) : earliest_time;
+}
+
+TimePoint SharedSessions::Node::get_poll_time(TimePoint earliest_time) const {
+  return earliest_time + ((poll_time - earliest_time) % kPollInterval + kPollInterval) % kPollInterval;
+}
+
 void SharedSessions::handle_datagram(TimePoint now, const SocketAddress& source,
                                      MutableBytes datagram, Duration read_delay) {
   if (!is_replica_notice(datagram))
@@ -240,9 +260,7 @@ std::optional<SharedChannel::Event> SharedChannel::poll_event() {
 }
 
 TimePoint SharedChannel::get_poll_time(TimePoint earliest_time) const {
-  if (node_ == nullptr) return earliest_time;
-  return earliest_time +
-         ((node_->poll_time - earliest_time) % kPollInterval + kPollInterval) % kPollInterval;
+  return node_ != nullptr ? node_->get_poll_time(earliest_time) : earliest_time;
 }
 
 Duration SharedChannel::get_round_trip_time() const {

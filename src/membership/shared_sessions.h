@@ -33,6 +33,12 @@ class SharedSessions final : private link::EndpointHandler {
                                               const Bytes& reconnect_datagram,
                                               std::function<void()> wake_client);
 
+  // Returns nothing unless the node at `address` shares its session, and has answered its last
+  // periodic poll.
+  std::optional<Duration> find_round_trip_time(TimePoint now, const SocketAddress& address) const;
+  // Returns the first time from `earliest_time` on at which all channels of that node poll.
+  TimePoint get_poll_time(const SocketAddress& address, TimePoint earliest_time) const;
+
   void handle_datagram(TimePoint now, const SocketAddress& source, MutableBytes datagram,
                        Duration read_delay = {});
   void handle_timeout(TimePoint now);
@@ -42,6 +48,8 @@ class SharedSessions final : private link::EndpointHandler {
   friend class SharedChannel;
 
   struct Node {
+    TimePoint get_poll_time(TimePoint earliest_time) const;
+
     link::Session* session = nullptr;
     // Whether the node accepts channels. Absent from a handshake until its first record.
     std::optional<bool> is_accepted;
@@ -120,7 +128,7 @@ class SharedChannel {
   bool send_message(TimePoint now, ByteView message, bool can_wait);
   std::optional<Event> poll_event();
   TimePoint get_event_time() const { return events_.empty() ? kNever : events_.front().time; }
-  // Returns the first time from `earliest_time` on at which all channels of the node poll.
+  // See SharedSessions::get_poll_time.
   TimePoint get_poll_time(TimePoint earliest_time) const;
   Duration get_round_trip_time() const;
 

@@ -1,5 +1,6 @@
 // The members of a gateway share its sessions with the directory nodes.
 #include "directory/channel_table.h"
+#include "membership/messages.pb.h"
 #include "membership/protocol.h"
 #include "tests/unit/directory/test_directory.h"
 
@@ -201,6 +202,106 @@ TEST_F(SharedSessionTest, ResumptionsRaiseTheRequestRateByAtMostHalf) {
   TestClient& resumed = clients.back();
   leave(clients[clients.size() - 2]);
   EXPECT_TRUE(wait_until([&] { return resumed.list_identities().size() == 4; }, 100ms));
+}
+
+class ResumedMemberTest : public SharedSessionTest {
+ protected:
+  // Moves a member to another gateway, and returns it after `duration`.
+  TestClient& move_member(Duration duration = 500ms) {
+    start_cluster(5);
+    TestGateway& next_gateway = add_gateway();
+    add_gateway();
+    TestClient& member = join("alice");
+    run_for(20s);
+    gateway->port.is_stopped = member.port->is_stopped = true;
+    gateway = &next_gateway;
+    for (size_t index = 0; index < nodes.size(); ++index)
+      previous_counts.push_back(get_status(index).counters.request_count);
+    TestClient& resumed = resume_member(member);
+    run_for(duration);
+    return resumed;
+  }
+
+  // Returns the nodes that have had a request since the move.
+  std::vector<size_t> list_polled_nodes() const {
+    std::vector<size_t> indexes;
+    for (size_t index = 0; index < nodes.size(); ++index) {
+      if (nodes[index].replica && get_status(index).counters.request_count > previous_counts[index])
+        indexes.push_back(index);
+    }
+    return indexes;
+  }
+
+  // Stops the only node that the member watches, and one more. Returns a running one.
+  size_t kill_minority() {
+    const std::vector<size_t> watched_nodes = list_polled_nodes();
+    EXPECT_EQ(watched_nodes.size(), 1);
+    kill_node(watched_nodes.at(0));
+    kill_node((watched_nodes[0] + 1) % nodes.size());
+    return (watched_nodes[0] + 2) % nodes.size();
+  }
+
+  std::vector<uint64_t> previous_counts;
+};
+
+TEST_F(ResumedMemberTest, WatchesOneReplicaAtOnceAndAMajorityAfterAPollInterval) {
+  TestClient& member = move_member();
+  EXPECT_EQ(list_polled_nodes().size(), 1);
+  run_for(membership::kPollInterval);
+  EXPECT_THAT(list_polled_nodes(), ::testing::IsSupersetOf({get_node(0), get_node(1), get_node(2)}));
+  run_for(membership::kPollInterval);
+  kill_node(get_node(0));
+  kill_node(get_node(1));
+  EXPECT_TRUE(learns_of_kick_in_time(member, get_node(3)));
+}
+
+TEST_F(ResumedMemberTest, GetsAChangeFromItsOnlyWatchedReplica) {
+  TestClient& member = move_member();
+  const uint64_t version = member.core->get_roster().version;
+  const uint64_t request_count = member.core->get_sent_request_count();
+  gateway = nullptr;
+  start_join(make_token("bob"));
+  EXPECT_TRUE(wait_until([&] { return member.core->get_roster().version > version; }, 300ms));
+  run_for(2s);
+  EXPECT_EQ(member.core->get_sent_request_count(), request_count + 1);
+}
+
+TEST_F(ResumedMemberTest, GetsAChangeAfterItsOnlyWatchedReplicaHasFailed) {
+  TestClient& member = move_member();
+  const size_t running_node = kill_minority();
+  // The first requests to reconnect are lost.
+  const TimePoint loss_end_time = network.now + 1s;
+  should_drop = [&](const Datagram& datagram) {
+    return datagram.destination == gateway->port.address && network.now < loss_end_time;
+  };
+  EXPECT_TRUE(learns_of_kick_in_time(member, running_node));
+}
+
+TEST_F(ResumedMemberTest, GetsABackendMessageAfterItsOnlyWatchedReplicaHasFailed) {
+  TestClient& member = move_member();
+  Replica& replica = *nodes[kill_minority()].replica;
+  membership::proto::BackendMessage message;
+  message.set_payload("text");
+  const auto is_confirmed = [&] {
+    return !replica
+                .push_message(network.now, "call", member.core->get_roster().call_id, message,
+                              {member.core->get_member_id()})
+                .empty();
+  };
+  EXPECT_TRUE(wait_until(is_confirmed, 1s));
+  EXPECT_THAT(member.payloads, ElementsAre("text"));
+}
+
+TEST_F(ResumedMemberTest, WatchesAMajorityAtOnceIfItsFirstReplicaIsSilent) {
+  std::optional<SocketAddress> silent_address;
+  move_member(0s);
+  should_drop = [&](const Datagram& datagram) {
+    if (!silent_address && datagram.source == gateway->port.address)
+      silent_address = datagram.destination;
+    return datagram.destination == silent_address;
+  };
+  run_for(400ms);
+  EXPECT_GE(list_polled_nodes().size(), 2);
 }
 
 TEST(ChannelTableTest, EndedChannelNeverOpensAgain) {
