@@ -117,6 +117,7 @@ void GatewayConnection::apply_message(json& message) {
   } else if (type == "answer") {
     media.apply_answer(message.at("sdp"));
     negotiation_ = Negotiation::kStable;
+    has_answer_ = true;
     send_message({{"type", "answer_applied"}});
     synchronize_room();
   }

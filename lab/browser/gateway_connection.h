@@ -26,6 +26,7 @@ class GatewayConnection final : private MediaListener {
   bool is_negotiated() const {
     return media.is_connected() && negotiation_ == Negotiation::kStable;
   }
+  bool has_answer() const { return has_answer_; }
   uint16_t get_port_number() const { return port_->get_number(); }
   // Returns the newest Room::filter_version that the gateway has applied.
   uint64_t get_applied_filter_version() const { return applied_filter_version_; }
@@ -83,6 +84,7 @@ class GatewayConnection final : private MediaListener {
   bool is_open_ = false;
   bool is_active_ = false;
   bool has_dtls_failed_ = false;
+  bool has_answer_ = false;
 
   Negotiation negotiation_ = Negotiation::kInitial;
   TimePoint offer_time_;

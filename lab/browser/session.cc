@@ -26,6 +26,8 @@ constexpr Duration kMaxStandbyRetryInterval = 8s;
 constexpr Duration kStandbyJitter = 1s;
 // The same if the other connection is in another site, since the whole site may have failed.
 constexpr Duration kRemoteStandbyJitter = 4s;
+// Exceeds the retry interval. A near gateway that refuses would otherwise win each race.
+constexpr Duration kDrainRetryDelay = 2s;
 constexpr Duration kJoinRetryTimeout = 30s;
 // A refusal costs a full gateway a connection, so its retry time counts once per this much waiting.
 constexpr Duration kJoinBackoffInterval = 2s;
@@ -153,7 +155,7 @@ json Session::create_join_request() {
             {"token", options_.token},
             {"accepts_redirect", options_.accepts_redirect}};
   json request{{"type", "resume"}, {"record", record_}, {"attempt", ++attempt_count_}};
-  if (predecessor_) request["handover"] = true;
+  request[predecessor_ ? "handover" : "failover"] = true;
   return request;
 }
 
@@ -338,6 +340,10 @@ void Session::apply_policy() {
   if (!is_urgent() && active_->is_joined)
     target_url_ = failback_.take_target_url(tick_time_, gateways_.get_entry(active_->url), record_);
   const bool has_target = !target_url_.empty();
+  // A new race is as fast as a standby without an answer, and outlasts that gateway's failure.
+  if (standby_ && !standby_->has_answer() && !policy_.is_suspecting() &&
+      active_->liveness.is_suspect(tick_time_))
+    standby_.reset();
   const FailoverAction action = policy_.select_action(tick_time_, active_->liveness,
                                                       standby_ ? &standby_->liveness : nullptr);
   if (action != FailoverAction::kNone) damper_.add_reaction(tick_time_);
@@ -398,15 +404,18 @@ void Session::compare_health() {
 }
 
 // The cause is probably at this end, and the gateways that have worked are the nearest. Otherwise
-// the silence of both connections means the loss of their site.
+// the silence of both connections means the loss of their site. Without a standby, the next gateway
+// of the site is tried at once, even if it drains.
 void Session::open_provisional_standby(const std::string& old_url, bool is_heard) {
   const std::string lost_site = is_heard || old_url.empty() ? "" : gateways_.get_site(active_->url);
+  const std::string neighbor_url =
+      old_url.empty() ? gateways_.list_home_urls(tick_time_, active_->url).back() : "";
   std::vector<std::string> urls = gateways_.list_urls_across_sites(tick_time_);
   std::ranges::stable_sort(urls, {}, [&](const std::string& url) {
-    return std::tuple(!is_heard || url != old_url, url != active_->url,
+    return std::tuple(!is_heard || url != old_url, url != active_->url, url != neighbor_url,
                       gateways_.get_site(url) == lost_site);
   });
-  open_standby(std::move(urls), lost_site.empty() ? 1 : 2);
+  open_standby(std::move(urls), is_heard ? 1 : 2);
   is_standby_provisional_ = true;
 }
 
@@ -453,6 +462,7 @@ void Session::open_standby(std::vector<std::string> urls, size_t initial_count) 
   is_standby_provisional_ = false;
   standby_.reset();
   json request{{"type", "standby"}, {"record", record_}, {"urgent", is_urgent()}};
+  if (policy_.is_suspecting()) request["failover"] = true;
   if (const std::string site = gateways_.get_site(active_->url);
       gateways_.get_site(urls.front()) != site)
     request["active_site"] = site;
@@ -491,6 +501,8 @@ void Session::fail_connection(Connection& connection, const std::string& code, b
   } else if (!is_handover || is_draining_) {
     gateways_.demote_gateway(tick_time_, failed->url);
   }
+  if (code == "draining" && !record_.empty() && !failed->liveness.is_established)
+    gateways_.postpone_gateway(failed->url, tick_time_ + kDrainRetryDelay, /*was_urgent=*/true);
   if (failed->retry_delay) {
     gateways_.postpone_gateway(failed->url, tick_time_ + extend_retry_delay(*failed->retry_delay),
                                is_urgent());

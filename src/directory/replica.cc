@@ -59,7 +59,8 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
                     recovery_.report_old_disks(shard, context_.placement.shard_names[shard.index]);
                   }),
         announcements_(context_, network_, environment.client_sink),
-        watches_(context_, store_, network_, proposer_, presence_, expiry_, receipts_, announcements_),
+        watches_(context_, store_, network_, proposer_, presence_, expiry_, receipts_,
+                 announcements_),
         notifier_(context_, store_, network_, proposer_, watches_, environment.client_sink,
                   environment.relay_sink),
         clients_(context_, network_, archive_, watches_, expiry_, notifier_, receipts_,
@@ -102,11 +103,12 @@ class Replica::Implementation final : PeerNetwork::Listener, Learner::Listener {
     if (network_.has_local_messages() || store_.has_startable_batch()) return context_.now;
     return std::min({purger_.get_next_deadline(), recovery_.get_next_deadline(),
                      anti_entropy_.get_next_deadline(), learner_.get_next_deadline(),
-                     watches_.get_next_deadline(), announcements_.get_next_deadline(), proposer_.get_next_deadline(),
-                     network_.get_next_deadline(), expiry_.get_next_deadline(),
-                     notifier_.get_next_deadline(), outbox_.get_next_deadline(),
-                     archive_.get_next_deadline(), clients_.get_next_deadline(),
-                     rotation_.get_next_deadline(), empty_calls_.get_next_deadline()});
+                     watches_.get_next_deadline(), announcements_.get_next_deadline(),
+                     proposer_.get_next_deadline(), network_.get_next_deadline(),
+                     expiry_.get_next_deadline(), notifier_.get_next_deadline(),
+                     outbox_.get_next_deadline(), archive_.get_next_deadline(),
+                     clients_.get_next_deadline(), rotation_.get_next_deadline(),
+                     empty_calls_.get_next_deadline()});
   }
 
   bool needs_restart(const ReplicaOptions& options) {

@@ -54,8 +54,9 @@ bool WatchAnnouncements::erase_member(const std::string& call_name, uint64_t inc
                                       const SocketAddress& address) {
   const auto call = calls_.find(call_name);
   return call != calls_.end() && std::erase_if(call->second, [&](const Member& member) {
-    return member.incarnation == incarnation && member.address == address;
-  }) > 0;
+                                   return member.incarnation == incarnation &&
+                                          member.address == address;
+                                 }) > 0;
 }
 
 void WatchAnnouncements::handle_value(const std::string& call_name) {

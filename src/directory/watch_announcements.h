@@ -43,7 +43,8 @@ class WatchAnnouncements {
   void notify_if_behind(const std::string& call_name, Member& member);
   void schedule_notification(const std::string& call_name, Member& member, TimePoint time);
   // Returns false if there is none.
-  bool erase_member(const std::string& call_name, uint64_t incarnation, const SocketAddress& address);
+  bool erase_member(const std::string& call_name, uint64_t incarnation,
+                    const SocketAddress& address);
 
   NodeContext& context_;
   PeerNetwork& network_;

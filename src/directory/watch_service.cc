@@ -90,8 +90,8 @@ void WatchService::handle_poll(ClientSession& client, const membership::proto::R
   store_address(client);
   announcements_.handle_watcher(client);
   if (is_poll) {
-    client.is_watch_announced =
-        request.defers_other_watches() && announcements_.announce_watch(client, /*is_update=*/false);
+    client.is_watch_announced = request.defers_other_watches() &&
+                                announcements_.announce_watch(client, /*is_update=*/false);
   } else if (client.is_watch_announced) {
     announcements_.announce_watch(client, /*is_update=*/true);
   }

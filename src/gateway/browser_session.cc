@@ -9,6 +9,8 @@ namespace listcast::gateway {
 namespace {
 
 constexpr Duration kFirstMessageTimeout = 10s;
+// The same during a drain, which waits for the connection's end. It exceeds a round trip.
+constexpr Duration kDrainMessageTimeout = 500ms;
 // RFC 7675.
 constexpr Duration kConsentTimeout = 30s;
 // After this silence of its gateway, a browser resumes elsewhere.
@@ -246,10 +248,12 @@ void BrowserSession::send_error(const SignalingError& error, std::string_view re
 
 void BrowserSession::send_drain_notice(TimePoint now) {
   has_drain_notice_ = true;
-  if (has_handed_over()) return;
-  run_guarded(now, [&] {
-    send_error({"draining", "the gateway is about to stop"}, "", !is_member());
-  });
+  if (has_handed_over() || state_ == State::kNew) return;
+  run_guarded(now, [&] { send_drain_error(); });
+}
+
+void BrowserSession::send_drain_error() {
+  send_error({"draining", "the gateway is about to stop"}, "", !is_member());
 }
 
 void BrowserSession::apply_config(TimePoint now) {
@@ -373,7 +377,9 @@ void BrowserSession::destroy_client() {
 
 void BrowserSession::check_timeouts() {
   const Duration silence = now_ - media_.get_ice_session().get_receive_time();
-  if (state_ == State::kNew && now_ - state_time_ >= kFirstMessageTimeout) {
+  if (state_ == State::kNew && has_drain_notice_ && now_ - state_time_ >= kDrainMessageTimeout) {
+    send_drain_error();
+  } else if (state_ == State::kNew && now_ - state_time_ >= kFirstMessageTimeout) {
     send_error({"timeout", fmt::format("no message within {} s", to_seconds(kFirstMessageTimeout))},
                "", true);
   } else if (state_ == State::kUnconfirmed && now_ - state_time_ >= kFirstMessageTimeout) {

@@ -33,7 +33,8 @@ class BrowserSession final : MediaConnection::Handler,
     timer_.wake();
   }
   void set_tick_phase(TickPhase phase) { tick_phase_ = phase; }
-  // Asks a member to move, and closes any other connection.
+  // Asks a member to move, and closes any other connection. A new one first shows whether it is a
+  // failover: until it stops, this gateway may be the only near one that works.
   void send_drain_notice(TimePoint now);
   // Whether send_drain_notice has yet to be called on this open connection.
   bool needs_drain_notice() const { return !has_drain_notice_ && state_ != State::kClosed; }
@@ -150,6 +151,7 @@ class BrowserSession final : MediaConnection::Handler,
   void handle_tick();
   void update_working_set();
   void check_timeouts();
+  void send_drain_error();
   void release_client();
   void destroy_client();
 

@@ -29,6 +29,12 @@ double get_message_cost(std::string_view message) {
   return std::max<double>(1, message.size() / kMessageUnitBytes);
 }
 
+bool is_failover(const Request& request) {
+  if (const auto* standby = std::get_if<StandbyRequest>(&request)) return standby->is_failover;
+  const auto* resumption = std::get_if<ResumeRequest>(&request);
+  return resumption != nullptr && resumption->is_failover;
+}
+
 ConnectionTable::Key read_connection_key(const std::string& token, bool is_standby) {
   auth::TokenClaims claims = read_claims(token);
   return {std::move(claims.call), std::move(claims.identity), is_standby};
@@ -105,6 +111,8 @@ void BrowserSession::dispatch_requests() {
 }
 
 void BrowserSession::dispatch_request(const Request& request) {
+  if (has_drain_notice_ && state_ == State::kNew && !is_failover(request))
+    return send_drain_error();
   try {
     std::visit([&](const auto& content) { handle_request(content); }, request);
   } catch (const SignalingError& error) {
@@ -309,6 +317,8 @@ void BrowserSession::resume_membership(const ResumeRequest& request, bool is_lea
   }
   set_state(State::kActive);
   has_record_ = true;
+  // After a failover to a draining gateway, the member is asked to move in its turn.
+  has_drain_notice_ = false;
   client_->member.postpone_record(now_ + kMembershipCheckDuration);
   roster_deadline_ = now_ + kMembershipCheckDuration;
   ++resources_.resumption_count;

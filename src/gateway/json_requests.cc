@@ -139,7 +139,7 @@ JoinRequest read_join(const json& message) {
 
 ResumeRequest read_resumption(const json& message) {
   return {read_text(message, "record"), read_integer<uint16_t>(message, "attempt", 1),
-          read_flag(message, "handover", false)};
+          read_flag(message, "handover", false), read_flag(message, "failover", false)};
 }
 
 OfferRequest read_offer(const json& message) {
@@ -226,7 +226,8 @@ Request read_request(json message, const std::string& type) {
     return ProbeRequest{read_text(message, "record"), read_flag(message, "reads_roster", false)};
   if (type == "standby") {
     return StandbyRequest{read_text(message, "record"), read_flag(message, "urgent", false),
-                          message.contains("active_site") ? read_text(message, "active_site") : ""};
+                          message.contains("active_site") ? read_text(message, "active_site") : "",
+                          read_flag(message, "failover", false)};
   }
   if (type == "resume") return read_resumption(message);
   if (type == "hand_over") return HandoverRequest{};

@@ -53,6 +53,8 @@ struct StandbyRequest {
   bool is_urgent = false;
   // The site of the browser's active gateway. Empty means this gateway's.
   std::string active_site;
+  // Whether that gateway has failed. A draining gateway admits only such requests.
+  bool is_failover = false;
 };
 
 struct ResumeRequest {
@@ -60,6 +62,8 @@ struct ResumeRequest {
   uint16_t attempt = 1;
   // Whether the previous gateway has sent a HandoverReadyEvent, and its connection stays open.
   bool is_handover = false;
+  // As in StandbyRequest.
+  bool is_failover = false;
 };
 
 // Asks the directory first. It joins if the member has left or expired, and else resumes.

@@ -89,8 +89,9 @@ std::optional<size_t> ReplicaConnections::select_first_replica(TimePoint now,
   for (size_t rank = 0; rank < connections_.size(); ++rank) {
     const Connection& connection = connections_[rank];
     const auto rtt = shared_access_.sessions->find_round_trip_time(now, connection.address);
-    if (!rtt || (relay != cluster_->relays.end() &&
-                 relay->site == cluster::find_node(cluster_->directories, connection.node_name)->site))
+    if (!rtt ||
+        (relay != cluster_->relays.end() &&
+         relay->site == cluster::find_node(cluster_->directories, connection.node_name)->site))
       continue;
     if (const decltype(first_key) key{*rtt, connection.node_name}; key < first_key) {
       first_key = key;
@@ -110,7 +111,8 @@ void ReplicaConnections::schedule_deferred_connections(TimePoint now, bool is_an
   }
 }
 
-void ReplicaConnections::create_connections(const std::string& call_name, Bytes reconnect_datagram) {
+void ReplicaConnections::create_connections(const std::string& call_name,
+                                            Bytes reconnect_datagram) {
   call_name_ = call_name;
   reconnect_datagram_ = std::move(reconnect_datagram);
   for (const size_t index : get_call_nodes(*cluster_, call_name)) {
@@ -224,8 +226,8 @@ void ReplicaConnections::send_request(TimePoint now, size_t rank, proto::Request
       request.kind() == proto::Request::POLL || request.kind() == proto::Request::ACKNOWLEDGE;
   request.set_protocol_version(kProtocolVersion);
   request.set_accepts_chunks(true);
-  request.set_defers_other_watches(request.kind() == proto::Request::POLL && !connection.has_watch &&
-                                   awaits_announcement_);
+  request.set_defers_other_watches(request.kind() == proto::Request::POLL &&
+                                   !connection.has_watch && awaits_announcement_);
   if (connection.channel && !is_poll) request.set_media_port(shared_access_.media_port);
   const bool has_credentials = !connection.is_authorized && !(is_poll && connection.omits_token);
   if (receipt_ && (is_receipt_imported_ ? has_credentials : !connection.is_authorized))

@@ -82,7 +82,8 @@ TimePoint SharedSessions::get_poll_time(const SocketAddress& address,
 }
 
 TimePoint SharedSessions::Node::get_poll_time(TimePoint earliest_time) const {
-  return earliest_time + ((poll_time - earliest_time) % kPollInterval + kPollInterval) % kPollInterval;
+  return earliest_time +
+         ((poll_time - earliest_time) % kPollInterval + kPollInterval) % kPollInterval;
 }
 
 void SharedSessions::handle_datagram(TimePoint now, const SocketAddress& source,

@@ -101,6 +101,22 @@ def test_member_moves_from_draining_gateway_without_directory(cluster: Cluster) 
     wait_until(lambda: standby.read_message("receipts")["receipts"] == expected_receipts)
 
 
+def test_draining_gateway_admits_only_a_failover(cluster: Cluster) -> None:
+    bob = join_call(cluster, "bob")
+    bob.read_message("resumption")
+    record = join_call(cluster, "ann", SECOND).read_message("resumption")["record"]
+    cluster.processes[FIRST].terminate()
+    assert bob.read_message("error")["code"] == "draining"
+    error = Connection(cluster, FIRST, "standby", record=record, urgent=True).read_message("error")
+    assert (error["code"], error["fatal"]) == ("draining", True)
+    standby = Connection(cluster, FIRST, "standby", record=record, urgent=True, failover=True)
+    standby.read_message("standby_ready")
+    standby.send_message("resume", record=record)
+    standby.read_message("joined")
+    error = standby.read_message("error")
+    assert (error["code"], error["fatal"]) == ("draining", False)
+
+
 def test_leave_by_record_is_saved_after_a_directory_outage(cluster: Cluster) -> None:
     bob = join_call(cluster, "bob", SECOND)
     ann = join_call(cluster, "ann")

@@ -48,6 +48,8 @@ export class GatewayConnection {
   /** Whether the gateway has made this connection the member. */
   isJoined = false;
   hasSentRequest = false;
+  /** Whether the gateway has answered an offer. */
+  hasAnswer = false;
   /** The join that was sent, until the gateway has issued a record or has ended it. */
   openJoin?: JoinParameters;
   /** How long to wait before another request, if the gateway has refused this one for its load. */
@@ -302,6 +304,7 @@ export class GatewayConnection {
       return this.catchFailure(this.media.updateSenders());
     }
     if (message.type === "answer") {
+      this.hasAnswer = true;
       await this.media.applyAnswer(message);
       if (!this.finishNegotiation()) return;
       this.answeredPublications = [...this.media.senders.keys()];

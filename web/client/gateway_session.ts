@@ -43,6 +43,8 @@ const MAX_STANDBY_RETRY_INTERVAL_MS = 8000;
 const STANDBY_JITTER_MS = 1000;
 // The same if the other connection is in another site, since the whole site may have failed.
 const REMOTE_STANDBY_JITTER_MS = 4000;
+// Exceeds the retry interval. A near gateway that refuses would otherwise win each race.
+const DRAIN_RETRY_DELAY_MS = 2000;
 // The others are about the membership or the application's request, so every gateway would agree.
 const RETRYABLE_CODES = [
   "unreachable",
@@ -245,7 +247,7 @@ export class GatewaySession {
   private createJoinRequest(isHandover = false): BrowserMessage {
     const { record, token } = this;
     return record
-      ? { type: "resume", record, attempt: ++this.attemptCount, handover: isHandover }
+      ? { type: "resume", record, attempt: ++this.attemptCount, handover: isHandover, failover: !isHandover }
       : { type: "join", token, accepts_redirect: this.joinAttempts.acceptsRedirect };
   }
 
@@ -301,7 +303,8 @@ export class GatewaySession {
   }
 
   private applyPolicy(): void {
-    const { active, standby } = this;
+    const { active } = this;
+    let { standby } = this;
     const { nowMs } = this.ticker;
     if (!active || !this.record) return;
     const canMove =
@@ -317,6 +320,11 @@ export class GatewaySession {
     if (!this.isUrgent() && active.isJoined)
       this.targetUrl = this.failback.takeTargetUrl(nowMs, active.url, this.record);
     const { targetUrl } = this;
+    // A new race is as fast as a standby without an answer, and outlasts that gateway's failure.
+    if (!standby?.hasAnswer && this.policy.suspicionTimeMs === undefined && active.liveness.isSuspect(nowMs)) {
+      this.closeStandby();
+      standby = undefined;
+    }
     const action = this.policy.selectAction(nowMs, active.liveness, standby?.liveness);
     if (action !== "none") this.damper.addReaction(nowMs);
     if (action === "use_standby") {
@@ -371,7 +379,8 @@ export class GatewaySession {
 
   /**
    * The cause is probably at this end, and the gateways that have worked are the nearest. Otherwise
-   * the silence of both connections can mean the loss of the active one's site.
+   * the silence of both connections can mean the loss of the active one's site. Without a standby,
+   * the next gateway of the site is tried at once, even if it drains.
    */
   private openProvisionalStandby(
     active: GatewayConnection,
@@ -385,9 +394,10 @@ export class GatewaySession {
     const otherUrls = gateways
       .listUrlsAcrossSites()
       .sort((first, second) => rankUrl(first) - rankUrl(second));
-    const urls = new Set([...(isHeard ? [oldStandby.url] : []), active.url, ...otherUrls]);
+    const neighborUrl = (oldStandby ? undefined : gateways.findNeighborUrl(active.url)) ?? active.url;
+    const urls = new Set([...(isHeard ? [oldStandby.url] : []), active.url, neighborUrl, ...otherUrls]);
     // The nearer of the two wins if both answer.
-    this.openStandby([...urls], record, lostSite !== undefined);
+    this.openStandby([...urls], record, !isHeard);
     this.provisionalStandby = this.standby;
   }
 
@@ -446,6 +456,7 @@ export class GatewaySession {
   private openStandby(urls: string[], record: string, startsTwo = false): void {
     this.standbyRenewalTimeMs = this.ticker.nowMs + STANDBY_RENEWAL_INTERVAL_MS;
     const request: BrowserMessage = { type: "standby", record, urgent: this.isUrgent() };
+    if (this.policy.suspicionTimeMs !== undefined) request.failover = true;
     if (this.active && !this.gateways.isSameSite(this.active.url, urls[0] ?? ""))
       request.active_site = this.gateways.getSite(this.active.url);
     const connection = this.createConnection({ urls, staggerMs: URGENT_STAGGER_MS, startsTwo }, request);
@@ -612,6 +623,8 @@ export class GatewaySession {
     else this.gateways.addFailure(connection.url);
     this.needsTurn ||= error.code === "media_unreachable" && !connection.liveness.isEstablished;
     const { url, retryDelayMs } = connection;
+    if (error.code === "draining" && this.record && !connection.liveness.isEstablished)
+      this.gateways.postponeGateway(url, DRAIN_RETRY_DELAY_MS, true);
     if (retryDelayMs !== undefined) {
       const delayMs = this.record ? retryDelayMs : this.joinAttempts.extendRetryDelay(retryDelayMs);
       this.gateways.postponeGateway(url, delayMs, connection === this.active || this.isUrgent());

@@ -195,9 +195,9 @@ export interface JoinParameters {
 export type BrowserMessage =
   | ({ type: "join" | "cancel_join" } & JoinParameters)
   | ({ type: "update_profile" } & Partial<Profile>)
-  | { type: "standby"; record: string; urgent?: boolean; active_site?: string }
+  | { type: "standby"; record: string; urgent?: boolean; failover?: boolean; active_site?: string }
   | { type: "probe"; record: string; reads_roster?: boolean }
-  | { type: "resume" | "leave"; record?: string; attempt: number; handover?: boolean }
+  | { type: "resume" | "leave"; record?: string; attempt: number; handover?: boolean; failover?: boolean }
   | {
       type: "offer";
       sdp: string;

@@ -1,7 +1,9 @@
 // While any gateway works, the room reaches it.
 import { deepEqual } from "node:assert/strict";
 import { test } from "node:test";
+import type { FakeSocket } from "./fake_browser.js";
 import { FakeService } from "./fake_service.js";
+import type { FakeGateway } from "./fake_service.js";
 
 test("the room leaves a silent site of 16 gateways within 3 s", async () => {
   const service = new FakeService(16, 1);
@@ -107,6 +109,44 @@ test("a drain moves the room to a gateway that was added during the call", async
   service.getGateway("a0").sendError("draining", false);
   await service.clock.runFor(1000);
   deepEqual([service.room.gateway, service.room.state], ["a1", "connected"]);
+});
+
+/** Makes `gateway` refuse each first message but that of a failover, like one that drains. */
+function startDrain(gateway: FakeGateway): void {
+  const handleMessage = gateway.handleMessage.bind(gateway);
+  const admittedSockets = new Set<FakeSocket>();
+  gateway.handleMessage = (socket, message) => {
+    if (message.type === "hand_over" || ("failover" in message && message.failover)) admittedSockets.add(socket);
+    if (admittedSockets.has(socket) || message.type === "heartbeat") return handleMessage(socket, message);
+    socket.deliverMessage({ type: "error", code: "draining", message: "", fatal: true });
+  };
+  gateway.sendError("draining", false);
+}
+
+for (const link of ["silent", "closed"] as const) {
+  test(`a room whose gateway is ${link} just after a drain returns to the draining one`, async () => {
+    const service = new FakeService(2, 1);
+    service.getGateway("b0").openDelayMs = 900;
+    await service.connectRoom();
+    startDrain(service.getGateway("a0"));
+    await service.clock.runFor(400);
+    deepEqual(service.room.gateway, "a1");
+    service.getGateway("a1").link = link;
+    if (link === "closed") service.getGateway("a1").closeSockets();
+    await service.clock.runFor(700);
+    deepEqual([service.room.gateway, service.room.state], ["a0", "connected"]);
+  });
+}
+
+test("a near gateway that drains too does not keep the room from a distant one", async () => {
+  const service = new FakeService(2, 1);
+  service.getGateway("b0").openDelayMs = 900;
+  await service.connectRoom();
+  startDrain(service.getGateway("a1"));
+  service.getGateway("a1").closeSockets();
+  startDrain(service.getGateway("a0"));
+  await service.clock.runFor(3000);
+  deepEqual(service.room.gateway, "b0");
 });
 
 test("a gateway that is down refuses few WebSockets, and is a standby when it returns", async () => {

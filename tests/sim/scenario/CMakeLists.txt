@@ -38,7 +38,7 @@ foreach(name failure-after-drain failure-between-stalls muted-uplink-cut site-lo
   set_tests_properties(scenario.stability.${name} PROPERTIES LABELS scenario)
 endforeach()
 # Known issues (docs/known-issues.md): the first check must fail, and no other one.
-set_tests_properties(scenario.stability.link-stall scenario.stability.failure-after-drain
+set_tests_properties(scenario.stability.link-stall
   PROPERTIES LABELS scenario
   PASS_REGULAR_EXPRESSION "\"valid\":true,\"checks\":.{[^}]*\"status\":\"fail\""
   FAIL_REGULAR_EXPRESSION "},{[^}]*\"status\":\"[^p]|: FAIL")

@@ -248,7 +248,8 @@ TEST_F(ResumedMemberTest, WatchesOneReplicaAtOnceAndAMajorityAfterAPollInterval)
   TestClient& member = move_member();
   EXPECT_EQ(list_polled_nodes().size(), 1);
   run_for(membership::kPollInterval);
-  EXPECT_THAT(list_polled_nodes(), ::testing::IsSupersetOf({get_node(0), get_node(1), get_node(2)}));
+  EXPECT_THAT(list_polled_nodes(),
+              ::testing::IsSupersetOf({get_node(0), get_node(1), get_node(2)}));
   run_for(membership::kPollInterval);
   kill_node(get_node(0));
   kill_node(get_node(1));

@@ -147,7 +147,8 @@ TEST_F(SessionTest, ResumesOnItsStandbyAsTheSameMembership) {
   connections[0].events.push_back({WebSocketEvent::Kind::kClose});
   advance_time(10ms);
   EXPECT_THAT(connections[1].requests,
-              testing::Contains(json{{"type", "resume"}, {"record", "first"}, {"attempt", 1}}));
+              testing::Contains(json{
+                  {"type", "resume"}, {"record", "first"}, {"attempt", 1}, {"failover", true}}));
   accept_join(connections[1]);
   advance_time(1s);
   EXPECT_EQ(list_opened_urls(), "abc");
