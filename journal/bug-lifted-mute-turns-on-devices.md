@@ -11,6 +11,10 @@ The page disables those buttons, stops the camera and the screen, and says when 
 
 **LiveKit's clients.** `livekit-client` already stayed muted, which a new test confirms. `rtc-node` is still unmuted by the gateway: it has no device, and no call with which its application could do that.
 
+**A mute that the page has not seen.** If it was set and lifted while the WebSocket stalled, the page had muted nothing, and a backlogged gateway reported only the last roster. The gateway now keeps such a source muted, and reports it as blocked, until the page's `roster_version` shows that it has applied the mute.
+For `livekit-client`, an unanswered request to mute counts as the track's mute. Other SDKs may never answer one, and would stay muted for good. A page that moves before it has read the mute never learns of it.
+`LiftedMuteThatThePageHasNotSeenLeavesItsCameraOff` was an expected failure; its page now states a `roster_version`, as real ones do. `LiftedMuteThatABrowserHasNotAnsweredLeavesItsTrackMuted` is for LiveKit.
+
 **Tests.** `test_meeting_restrictions.py` fails without the fix. `web/test/devices.test.ts` has devices that open before, during and across a mute.
 
 **Cost.** An application must enable a source again after a lift. A page of release 0.6.0 behaves as before until it is reloaded.

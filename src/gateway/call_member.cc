@@ -56,6 +56,7 @@ void CallMember::apply_state(TimePoint now, const StateRequest& state) {
   now_ = now;
   desired_state_ = state;
   has_changes_ = true;
+  update_unseen_mutes();
   converge_token(state);
   converge_source_filter();
   converge_video_preferences();
@@ -84,6 +85,28 @@ void CallMember::continue_leave() {
     leave_deadline_.reset();
     core_.leave(now_);
   }
+}
+
+SourceMask CallMember::get_blocked_sources() const {
+  const std::vector<MemberInfo>& members = core_.get_roster().members;
+  const auto own = std::ranges::find(members, member_id_, &MemberInfo::member_id);
+  if (own == members.end()) return 0;
+  if (own->grants.is_hidden) return kAllSources;
+  return membership::Member{.grants = own->grants, .muted_sources = own->muted_sources}
+      .get_blocked_sources();
+}
+
+void CallMember::update_unseen_mutes() {
+  // A browser that states no version confirms no mute.
+  const uint64_t applied_version = desired_state_ ? desired_state_->roster_version : 0;
+  if (applied_version == 0 || applied_version >= mute_version_) unseen_mutes_ = 0;
+  const SourceMask blocked_sources = get_blocked_sources();
+  if (applied_version != 0 && applied_version < core_.get_roster().version &&
+      (blocked_sources & ~unseen_mutes_) != 0) {
+    unseen_mutes_ |= blocked_sources;
+    mute_version_ = core_.get_roster().version;
+  }
+  local_tracks_.hold_sources(now_, unseen_mutes_ & ~blocked_sources, core_);
 }
 
 void CallMember::converge_token(const StateRequest& state) {
@@ -238,11 +261,8 @@ void CallMember::report_participants() {
   LISTCAST_ASSERT(own != core_.get_roster().members.end());
   send_if_changed(ParticipantsEvent{
       core_.get_roster().version, std::move(participants), own->profile,
-      own->grants.is_hidden
-          ? kAllSources
-          : membership::Member{.grants = own->grants, .muted_sources = own->muted_sources}
-                .get_blocked_sources(),
-      core_.get_roster().metadata, to_integer(core_.find_directory_roster()->members.back().id)});
+      static_cast<SourceMask>(get_blocked_sources() | unseen_mutes_), core_.get_roster().metadata,
+      to_integer(core_.find_directory_roster()->members.back().id)});
 }
 
 uint32_t CallMember::get_highest_member_id() const {
@@ -402,6 +422,7 @@ void CallMember::on_roster_changed(const RosterInfo& /*roster*/) {
     report_time_ = {};
     handler_.handle_joined();
   }
+  update_unseen_mutes();
   exchange_.handle_roster_change();
   converge_source_filter();
   converge_video_preferences();

@@ -38,7 +38,7 @@ class CallMember final : private Listener {
   // All references outlive the member. `token` is the core's. `video_receiver` calls deliver_video
   // and deliver_gap.
   CallMember(client::ClientCore& core, std::string token, webrtc::PeerConnection& connection,
-             const LocalTracks& local_tracks, VideoScheduler& scheduler,
+             LocalTracks& local_tracks, VideoScheduler& scheduler,
              VideoScheduler::Receiver& video_receiver, SourcePacketCache& source_packets,
              Handler& handler)
       : core_(core),
@@ -93,6 +93,9 @@ class CallMember final : private Listener {
   void continue_leave();
   void deliver_data(const client::ReceivedData& message);
 
+  // Returns the sources that the browser has to mute, by the current roster.
+  SourceMask get_blocked_sources() const;
+  void update_unseen_mutes();
   void converge_token(const StateRequest& state);
   void converge_source_filter();
   void converge_video_preferences();
@@ -116,7 +119,7 @@ class CallMember final : private Listener {
 
   client::ClientCore& core_;
   webrtc::PeerConnection& connection_;
-  const LocalTracks& local_tracks_;
+  LocalTracks& local_tracks_;
   SourcePacketCache& source_packets_;
   Handler& handler_;
   VideoScheduler::Registration video_;
@@ -146,6 +149,11 @@ class CallMember final : private Listener {
   std::map<std::string, VideoPreference> video_preferences_;
   // The scheduler's limit that they include.
   size_t layer_count_ = VideoScheduler::kLayerCount;
+
+  // Sources that were blocked in a roster that the browser may not have applied. They stay muted,
+  // and are reported as blocked, until it has applied the roster with this version.
+  SourceMask unseen_mutes_ = 0;
+  uint64_t mute_version_ = 0;
 
   bool has_changes_ = false;
   // Whether the last ParticipantsEvent had a member with `has_outdated_tracks`.

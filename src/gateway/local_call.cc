@@ -76,7 +76,7 @@ TimePoint LocalCall::handle_timeout(TimePoint now) {
 
 MemberClient::MemberClient(CoreResources& resources, const std::string& token, uint64_t join_order,
                            std::optional<membership::Predecessor> predecessor,
-                           webrtc::PeerConnection& connection, const LocalTracks& local_tracks,
+                           webrtc::PeerConnection& connection, LocalTracks& local_tracks,
                            TimerQueue::Timer& timer, CallMember::Handler& handler)
     : call_(LocalCall::find_or_create(resources, read_claims(token).call)),
       timer_(timer),

@@ -61,7 +61,7 @@ class MemberClient final : private client::PacketSink, private VideoScheduler::R
   // invalid `token`.
   MemberClient(CoreResources& resources, const std::string& token, uint64_t join_order,
                std::optional<membership::Predecessor> predecessor,
-               webrtc::PeerConnection& connection, const LocalTracks& local_tracks,
+               webrtc::PeerConnection& connection, LocalTracks& local_tracks,
                TimerQueue::Timer& timer, CallMember::Handler& handler);
   MemberClient(const MemberClient&) = delete;
   MemberClient& operator=(const MemberClient&) = delete;

@@ -70,6 +70,11 @@ bool LocalTracks::set_muted_labels(TimePoint now, const std::set<std::string>& l
   return std::exchange(muted_labels_, labels) != labels;
 }
 
+void LocalTracks::hold_sources(TimePoint now, SourceMask sources, client::ClientCore& core) {
+  if (std::exchange(held_sources_, sources) == sources) return;
+  for (const Layer& layer : layers_) update_mute(now, layer, core);
+}
+
 void LocalTracks::update_tracks(TimePoint now, client::ClientCore& core) {
   if (!publications_) return;
   const Publications& publications = *publications_;
@@ -118,8 +123,11 @@ void LocalTracks::update_mute(TimePoint now, const Layer& layer, client::ClientC
   // The receivers of a muted layer move to another.
   const bool is_paused = !layer.is_suspended && now >= layer.resumption_deadline &&
                          connection_.is_layer_paused(layer.mid, layer.index);
+  const Publication& publication = publications_->at(layer.mid);
+  const bool is_held =
+      (held_sources_ & to_mask(classify_source(publication.codec->kind, publication.label))) != 0;
   core.set_track_muted(now, layer.track_id,
-                       is_paused || muted_labels_->contains(publications_->at(layer.mid).label));
+                       is_paused || is_held || muted_labels_->contains(publication.label));
 }
 
 std::optional<LayerDemandEvent> LocalTracks::update_demand(TimePoint now,

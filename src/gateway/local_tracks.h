@@ -36,6 +36,8 @@ class LocalTracks {
   // Returns whether they have changed. Requests a keyframe of each video that is no longer muted,
   // because a static source sends none by itself.
   bool set_muted_labels(TimePoint now, const std::set<std::string>& labels);
+  // Mutes the tracks of `sources` whatever the browser's state, in place of those of the last call.
+  void hold_sources(TimePoint now, SourceMask sources, client::ClientCore& core);
   // Publishes, mutes and unpublishes tracks. Those that `core` has inherited keep their ids.
   void update_tracks(TimePoint now, client::ClientCore& core);
   // Suspends the video layers that no member needs, and resumes the others. Call it about every
@@ -59,6 +61,7 @@ class LocalTracks {
   std::optional<Publications> publications_;
   // Absent before the first state.
   std::optional<std::set<std::string>> muted_labels_;
+  SourceMask held_sources_ = 0;
   std::vector<Layer> layers_;
   bool has_demand_changed_ = false;
 };

@@ -78,20 +78,26 @@ void LiveKitSignaling::enforce_moderation(const membership::Member& member) {
     request.set_muted(is_muted);
     send_response(&lk::SignalResponse::mutable_mute, std::move(request));
   };
-  // Only the user may unmute a track, but rtc-node has neither a user nor a call for that.
-  const SourceMask unmuted_sources = join_request_.client_info().sdk() == lk::ClientInfo::NODE
-                                         ? token_.state.muted_sources() & ~member.muted_sources
-                                         : 0;
+  const SourceMask lifted_sources = token_.state.muted_sources() & ~member.muted_sources;
   if (!awaits_sync_state_) token_.state.set_muted_sources(member.muted_sources);
+  const lk::ClientInfo::SDK sdk = join_request_.client_info().sdk();
+  // Only this SDK is known to answer a request, which then mutes its track also after a lift.
+  const bool awaits_answers = sdk == lk::ClientInfo::JS;
   for (const LiveKitPublications::Track& track : std::list(publications_.list_tracks())) {
-    if ((unmuted_sources & track.get_source_mask()) != 0) request_mute(track, false);
+    if ((lifted_sources & track.get_source_mask()) != 0) {
+      // Only the user may unmute a track, but rtc-node has neither a user nor a call for that.
+      if (sdk == lk::ClientInfo::NODE) request_mute(track, false);
+      // The SDK ignores a request that overtakes the end of its publication.
+      if (awaits_answers && mute_requested_sids_.contains(track.info.sid()))
+        request_mute(track, true);
+    }
     if (!track.is_allowed_by(member.grants)) {
       publications_.remove_track(track.info.sid());
       lk::TrackUnpublishedResponse response;
       response.set_track_sid(track.info.sid());
       send_response(&lk::SignalResponse::mutable_track_unpublished, std::move(response));
     } else if ((member.muted_sources & track.get_source_mask()) == 0 || track.info.muted()) {
-      mute_requested_sids_.erase(track.info.sid());
+      if (track.info.muted() || !awaits_answers) mute_requested_sids_.erase(track.info.sid());
     } else if (track.is_started && mute_requested_sids_.insert(track.info.sid()).second) {
       request_mute(track, true);
     }
@@ -107,7 +113,8 @@ void LiveKitSignaling::submit_state() {
   if (awaits_sync_state_ && publications_.list_tracks().empty()) return;
   StateRequest state{.roster_version = find_roster()->version};
   for (const LiveKitPublications::Track& track : publications_.list_tracks()) {
-    if (track.info.muted() || token_.state.restricts_subscribers())
+    if (track.info.muted() || token_.state.restricts_subscribers() ||
+        mute_requested_sids_.contains(track.info.sid()))
       state.muted_labels.insert(track.label);
   }
   for (const ParticipantDescription& participant : view_.list_participants()) {

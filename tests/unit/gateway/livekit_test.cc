@@ -167,6 +167,28 @@ TEST_P(LiveKitTest, TrackThatReturnsDuringAnInterruptionLeavesItsSectionFirst) {
   EXPECT_TRUE(negotiate_sections(second, 1).mid_to_track_id().contains("1"));
 }
 
+TEST_P(LiveKitTest, LiftedMuteThatABrowserHasNotAnsweredLeavesItsTrackMuted) {
+  sdk_ = lk::ClientInfo::JS;
+  const Client client = connect_client({create_token("ann")});
+  const std::string sid = add_track(client, lk::CAMERA).track_published().track().sid();
+  client.send_request(make_publishing_offer("cid"));
+  const std::string call_name =
+      client.take_responses(lk::SignalResponse::kJoin).at(0).join().room().name();
+  for (const directory::MemberUpdate& update :
+       {directory::MemberUpdate{.muted_sources = to_mask(TrackSource::kCamera)},
+        directory::MemberUpdate{.unmuted_sources = kAllSources}}) {
+    run_for(1s);
+    replica_->submit_admin_request(
+        now(), {directory::AdminRequest::Action::kUpdateMember, call_name, "ann", {update}},
+        [](const directory::AdminResult& /*result*/) {});
+  }
+  EXPECT_TRUE(list_tracks("ann").at(0).muted());
+  lk::SignalRequest request;
+  request.mutable_mute()->set_sid(sid);
+  client.send_request(request);
+  EXPECT_FALSE(list_tracks("ann").at(0).muted());
+}
+
 TEST_P(LiveKitTest, RepublishedTrackHasAnotherSid) {
   const Client client = connect_client({create_token("ann")});
   const std::string sid = add_track(client, lk::CAMERA).track_published().track().sid();

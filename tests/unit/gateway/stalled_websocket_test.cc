@@ -3,7 +3,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include "tests/support/known_issue.h"
 #include "tests/support/webrtc_offer.h"
 #include "tests/unit/gateway/gateway_fixture.h"
 
@@ -49,10 +48,17 @@ TEST_P(StalledWebSocketTest, AbandonedResumptionDoesNotSupersedeALaterOne) {
   EXPECT_EQ(find_last_message(abandoned, "error")["code"], "superseded");
 }
 
-TEST_P(StalledWebSocketTest, KnownIssueLiftedMuteThatThePageHasNotSeenLeavesItsCameraOff) {
+TEST_P(StalledWebSocketTest, LiftedMuteThatThePageHasNotSeenLeavesItsCameraOff) {
   client::Participant& receiver = add_participant(0);
   receiver.core.join(now());
-  send_message(websocket_, {{"type", "state"}, {"version", 1}});
+  auto apply_participants = [&, version = 0](const json& muted_labels) mutable {
+    send_message(websocket_, {{"type", "state"},
+                              {"version", ++version},
+                              {"roster_version",
+                               find_last_message(websocket_, "participants").at("roster_version")},
+                              {"muted_labels", muted_labels}});
+  };
+  apply_participants(json::array());
   send_message(websocket_, {{"type", "offer"},
                             {"sdp", testing::kWebRtcOffer},
                             {"subscriptions", json::array()},
@@ -72,9 +78,16 @@ TEST_P(StalledWebSocketTest, KnownIssueLiftedMuteThatThePageHasNotSeenLeavesItsC
     return receiver.track_events.at(receiver.track_events.size() - 1).second.is_muted;
   };
   ASSERT_TRUE(is_muted_after({.muted_sources = to_mask(TrackSource::kCamera)}));
-  const bool is_muted = is_muted_after({.unmuted_sources = kAllSources});
+  EXPECT_TRUE(is_muted_after({.unmuted_sources = kAllSources}));
   ASSERT_FALSE(websocket_->is_closed);
-  testing::expect_known_issue([&] { EXPECT_TRUE(is_muted); });
+  // The page may read only the last report.
+  EXPECT_EQ(find_last_message(websocket_, "participants")["muted_sources"],
+            json::array({"camera"}));
+  apply_participants(json::array({"camera"}));
+  EXPECT_FALSE(find_last_message(websocket_, "participants").contains("muted_sources"));
+  EXPECT_TRUE(receiver.track_events.back().second.is_muted);
+  apply_participants(json::array());
+  EXPECT_FALSE(receiver.track_events.back().second.is_muted);
 }
 
 }  // namespace
