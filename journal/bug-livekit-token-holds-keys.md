@@ -2,7 +2,7 @@
 
 **Found by** a review of the documented limits.
 
-## Forward secrecy (J1): fixed for browsers
+## Forward secrecy (J1)
 
 A browser puts its refreshed token into a URL, and so into proxies' logs. With a gateway key, at any later time, it decrypted the recorded connection.
 
@@ -14,16 +14,19 @@ A browser puts its refreshed token into a URL, and so into proxies' logs. With a
 | A secret from the client's SDP | Its first offer is in the URL too. |
 | **A secret from the gateway's SDP** | The client returns the gateway's last description in its `SyncState`. The keys are sealed with the first gateway's ICE password as well, and each later password ends with it. Chosen. |
 
-Only `livekit-client` always sends its `SyncState` before it negotiates. Swift's SDK sends it once its connection works, and Flutter's and Rust's can send it late, so their tokens are unchanged. They send the token in a header.
+Only `livekit-client` always sends its `SyncState` before it negotiates. Swift's SDK sends it once its connection works, and Flutter's and Rust's can send it late, so they need another secret.
+Every client has to send its own SDP before a continued connection carries anything, and a peer connection keeps its random session id (RFC 8829), which no datagram has. Their keys are sealed with it. With two connections the gateway offers first,
+so the token also has the fingerprint and the SSRCs' base without that secret, and the keys open at the client's first description. The id has only 63 bits, and is in the URL if an SDK puts its first offer there; such SDKs send the token in a header.
 Anyone with a token can still take over the membership by a rebuild, as with LiveKit's own tokens.
 
-**Test.** `BrowsersTokenAndTheGatewayKeyDoNotOpenItsTransport`. `NativeTokenAndTheGatewayKeyDoNotOpenItsTransport` is expected to fail.
+**Test.** `BrowsersTokenAndTheGatewayKeyDoNotOpenItsTransport`. `NativeTokenAndTheGatewayKeyDoNotOpenItsTransport` was an expected failure. Of the native SDKs, only `rtc-node` was run; one that changed its session id would rebuild at each move.
 
-**Cost.** A browser that has joined at a newer gateway and moves to one of release 0.6.0 rebuilds its connection: its video stopped for 4.2 s, against 0.4 s for a move from that release (one run each, on a busy machine).
+**Cost.** A browser that has joined at a newer gateway and moves to one of release 0.6.0 rebuilds its connection: its video stopped for 4.2 s, against 0.4 s for a move from that release (one run each, on a busy machine). So does a native client, whose token also grows by about 300 bytes per connection.
 
-## Shared nonces (J2): open
+## Shared nonces (J2): closed to third parties
 
-A browser's token alone no longer continues a connection, so no third party can use it twice. A native SDK's still can be. These designs were calculated, and none was built:
+A token alone no longer continues a connection, so its thief cannot use it twice (`NativeTokenContinuesNoTransportWithoutItsSessionId`). Who also reads the signaling could replace the fingerprints anyway, and a client negotiates with one gateway at a time.
+The SSRCs of two such uses still collide. These designs were calculated, and none was built:
 
 | Option | Why not |
 |---|---|

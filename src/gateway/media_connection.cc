@@ -142,9 +142,10 @@ std::optional<TransportHandover> MediaConnection::export_transport(const std::st
   if (!data_ || data_->keys.srtp.profile != webrtc::SrtpProfile::kAesGcm) return std::nullopt;
   if (!awaits_route_) data_->transport_sequence = connection_.get_downlink().get_next_sequence();
   data_->keys.highest_ssrc = connection_.get_highest_ssrc();
-  return TransportHandover{seal_transport_keys(resources_, data_->keys, secret),
-                           data_->records.get_next_sequence(), data_->transport_sequence,
-                           connection_.list_rollover_counts()};
+  const std::string sealed_keys = seal_transport_keys(resources_, data_->keys, secret);
+  return TransportHandover{sealed_keys, data_->records.get_next_sequence(),
+                           data_->transport_sequence, connection_.list_rollover_counts(),
+                           seal_transport_parameters(resources_, data_->keys, sealed_keys)};
 }
 
 bool MediaConnection::is_handover_outdated() {
@@ -155,9 +156,11 @@ bool MediaConnection::is_handover_outdated() {
 }
 
 bool MediaConnection::continue_transport(const TransportHandover& handover,
-                                         const std::string& secret) {
+                                         const std::string& ice_secret) {
+  const bool is_locked = !handover.sealed_parameters.empty();
   const std::optional<TransportKeys> keys =
-      open_transport_keys(resources_, handover.sealed_keys, secret);
+      is_locked ? open_transport_parameters(resources_, handover)
+                : open_transport_keys(resources_, handover.sealed_keys, ice_secret);
   if (!keys || handover.record_sequence > kMaxRecordSequence) return false;
   // The offset allows for the clock of the first gateway, and for its SSRCs.
   const int64_t first_ssrc =
@@ -166,15 +169,25 @@ bool MediaConnection::continue_transport(const TransportHandover& handover,
   // A later use of the same handover also gets higher record numbers.
   const uint64_t record_sequence =
       handover.record_sequence + kRecordSequenceStep + (first_ssrc - keys->highest_ssrc);
-  connection_.continue_session(keys->srtp, keys->local_fingerprint, first_ssrc,
-                               handover.rollover_counts);
-  data_.reset(new DataTransport{
-      *keys, {keys->records, resources_.random(), record_sequence}, handover.transport_sequence});
+  connection_.continue_session(keys->local_fingerprint, first_ssrc);
   connection_.get_downlink().set_next_sequence(handover.transport_sequence +
                                                kTransportSequenceStep);
   dtls_.skip_handshake();
-  ice_.extend_password(secret);
+  ice_.extend_password(ice_secret);
   connection_.set_ice_password(ice_.get_password());
+  continuation_.reset(new Continuation{handover, record_sequence});
+  return is_locked || unlock_transport(ice_secret);
+}
+
+bool MediaConnection::unlock_transport(const std::string& secret) {
+  const auto& [handover, record_sequence] = *continuation_;
+  const std::optional<TransportKeys> keys =
+      open_transport_keys(resources_, handover.sealed_keys, secret);
+  if (!keys) return false;
+  connection_.restore_keys(keys->srtp, handover.rollover_counts);
+  data_.reset(new DataTransport{
+      *keys, {keys->records, resources_.random(), record_sequence}, handover.transport_sequence});
+  continuation_.reset();
   return awaits_route_ = true;
 }
 

@@ -44,10 +44,13 @@ class MediaConnection final : private IceServer::Session::Handler {
   std::optional<TransportHandover> export_transport(const std::string& secret);
   // Whether the browser needs a new result of export_transport.
   bool is_handover_outdated();
-  // Continues without a handshake. It precedes the first offer, and the browser needs a new result
-  // of export_transport before the first answer. Returns false if `handover` is unusable. The ICE
-  // password then ends with `secret`.
-  bool continue_transport(const TransportHandover& handover, const std::string& secret);
+  // Continues without a handshake. It precedes the first offer. Returns false if `handover` is
+  // unusable. The ICE password then ends with `ice_secret`, which opens the keys of a handover
+  // without sealed_parameters. The others need unlock_transport.
+  bool continue_transport(const TransportHandover& handover, const std::string& ice_secret);
+  bool is_transport_locked() const { return continuation_ != nullptr; }
+  // Requires is_transport_locked. Returns false if `secret` does not open the keys.
+  bool unlock_transport(const std::string& secret);
   // The urgency of its offers and handshake steps.
   void set_request_class(RequestClass request_class) { jobs_->set_request_class(request_class); }
   // It ignores all but ICE checks and alerts from now on.
@@ -83,13 +86,18 @@ class MediaConnection final : private IceServer::Session::Handler {
     uint16_t transport_sequence = 0;
   };
 
+  struct Continuation {
+    TransportHandover handover;
+    uint64_t record_sequence = 0;
+  };
+
   CoreResources& resources_;
   Handler& handler_;
   const ConnectionRole role_;
   bool is_closed_ = false;
   bool accepts_data_channels_ = false;
   bool needs_close_notice_ = false;
-  // Whether continue_transport has been called, and ICE has yet to find a route.
+  // Whether it continues a transport, and ICE has yet to find a route.
   bool awaits_route_ = false;
   bool has_deferred_confirmation_ = false;
   TimePoint keepalive_time_;
@@ -101,6 +109,8 @@ class MediaConnection final : private IceServer::Session::Handler {
   DtlsServer dtls_;
   // Null without data channels and a close notice.
   std::unique_ptr<DataTransport> data_;
+  // From continue_transport until its keys are open.
+  std::unique_ptr<Continuation> continuation_;
   IceServer::Session ice_;
   webrtc::PeerConnection connection_;
   LocalTracks local_tracks_{connection_};

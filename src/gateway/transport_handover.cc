@@ -7,6 +7,8 @@ namespace {
 
 // With it, neither kind of sealed text opens as the other.
 constexpr const char* kKeySuffix = " transport";
+// Of a secret that is neither an ICE password nor a session id.
+constexpr const char* kParametersPrefix = " parameters";
 
 }  // namespace
 
@@ -37,6 +39,19 @@ std::optional<TransportKeys> open_transport_keys(const CoreResources& resources,
   return TransportKeys{reader.read<webrtc::SrtpKeys>(), reader.read<webrtc::RecordKeys>(),
                        reader.read<WallTime>(), reader.read<uint32_t>(),
                        std::string(as_text(reader.read_remainder()))};
+}
+
+std::string seal_transport_parameters(CoreResources& resources, TransportKeys keys,
+                                      const std::string& sealed_keys) {
+  keys.srtp = {};
+  keys.records = {};
+  return seal_transport_keys(resources, keys, kParametersPrefix + sealed_keys);
+}
+
+std::optional<TransportKeys> open_transport_parameters(const CoreResources& resources,
+                                                       const TransportHandover& handover) {
+  return open_transport_keys(resources, handover.sealed_parameters,
+                             kParametersPrefix + handover.sealed_keys);
 }
 
 }  // namespace listcast::gateway

@@ -26,6 +26,8 @@ struct TransportHandover {
   uint16_t transport_sequence = 0;
   // Those above 0 of the browser's RTP streams, by SSRC.
   std::map<uint32_t, uint32_t> rollover_counts;
+  // The TransportKeys without the keys themselves. They open without a secret.
+  std::string sealed_parameters;
 };
 
 // The result opens only with a gateway key and `secret`, which may be empty.
@@ -35,5 +37,12 @@ std::string seal_transport_keys(CoreResources& resources, const TransportKeys& k
 std::optional<TransportKeys> open_transport_keys(const CoreResources& resources,
                                                  const std::string& text,
                                                  const std::string& secret);
+
+// The same for TransportHandover::sealed_parameters, which open only beside their `sealed_keys`.
+// Those of another handshake could give SSRCs that these keys have had.
+std::string seal_transport_parameters(CoreResources& resources, TransportKeys keys,
+                                      const std::string& sealed_keys);
+std::optional<TransportKeys> open_transport_parameters(const CoreResources& resources,
+                                                       const TransportHandover& handover);
 
 }  // namespace listcast::gateway

@@ -86,10 +86,12 @@ std::string PeerConnection::apply_offer(const Offer& offer,
   return format_answer(offer, answers, local_transport_, ++answer_version_, options.is_local_offer);
 }
 
-void PeerConnection::continue_session(const SrtpKeys& keys, std::string local_fingerprint,
-                                      uint32_t first_ssrc, RolloverCounts counts) {
+void PeerConnection::restore_keys(const SrtpKeys& keys, RolloverCounts counts) {
   transport_.set_keys(keys);
   transport_.get_session().set_rollover_counts(std::move(counts));
+}
+
+void PeerConnection::continue_session(std::string local_fingerprint, uint32_t first_ssrc) {
   local_transport_.fingerprint = std::move(local_fingerprint);
   feedback_ssrc_ = last_send_ssrc_ = first_ssrc;
 }

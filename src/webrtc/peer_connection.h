@@ -88,9 +88,10 @@ class PeerConnection {
   // Of the offers. The DTLS handshake has to check it.
   const std::string& get_remote_fingerprint() const { return remote_fingerprint_; }
   // Takes the place of the endpoint that has made the handshake. It precedes the first offer. No
-  // SSRC from `first_ssrc` on has been used with `keys`.
-  void continue_session(const SrtpKeys& keys, std::string local_fingerprint, uint32_t first_ssrc,
-                        RolloverCounts counts);
+  // SSRC from `first_ssrc` on has been used with its keys.
+  void continue_session(std::string local_fingerprint, uint32_t first_ssrc);
+  // Takes the keys of such a session.
+  void restore_keys(const SrtpKeys& keys, RolloverCounts counts);
   void set_ice_password(std::string password) { local_transport_.password = std::move(password); }
   // Whether the first remote description has required that role.
   bool is_dtls_client() const { return local_transport_.is_dtls_client; }

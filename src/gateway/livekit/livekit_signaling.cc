@@ -187,7 +187,8 @@ void LiveKitSignaling::handle_content(const JoinedEvent& event) {
           .confirm_text = std::bind_front(&LiveKitSignaling::confirm_text, this),
           .awaits_announcement = std::bind_front(&LiveKitSignaling::awaits_announcement, this)});
   if (!join_request_.reconnect()) {
-    // Only this SDK puts its token in a URL, and always sends its SyncState before it negotiates.
+    // This SDK's first offer is in a URL, like its tokens, so its session id is no secret. It
+    // always sends its SyncState before it negotiates.
     if (join_request_.client_info().sdk() == lk::ClientInfo::JS)
       transport_secret_ =
           get_owner().get_media_connection(ConnectionRole::kMain).get_ice_session().get_password();

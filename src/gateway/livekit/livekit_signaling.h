@@ -82,6 +82,8 @@ class LiveKitSignaling final : public SignalingSession {
   bool needs_transport_secret() const;
   void read_transport_secret(const lk::SyncState& state);
   bool continue_transports();
+  // Takes the client's description of a connection. Returns false if that has ended the session.
+  bool read_session_id(ConnectionRole role, std::string_view sdp);
   // Also probes a silent path.
   bool has_failed_path();
   void request_resumption();
@@ -146,6 +148,8 @@ class LiveKitSignaling final : public SignalingSession {
   std::optional<lk::SessionDescription> early_offer_;
   // See state::Transport. Empty if the keys need none.
   std::string transport_secret_;
+  // Of the client's descriptions, by ConnectionRole. They are the secret of all other clients.
+  std::array<std::string, 2> session_ids_;
   // The earlier gateway's, until that offer.
   std::string previous_answer_;
   // Those that the token has.

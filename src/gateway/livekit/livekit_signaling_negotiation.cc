@@ -14,6 +14,7 @@ void LiveKitSignaling::handle_early_offer() {
 }
 
 void LiveKitSignaling::handle_offer(const lk::SessionDescription& offer) {
+  if (!read_session_id(ConnectionRole::kUplink, offer.sdp())) return;
   const bool is_continuing = std::exchange(is_continuing_, false);
   awaits_sync_state_ = awaits_sync_state_ && has_two_connections_;
   const auto answer = std::make_shared<webrtc::Offer>();
@@ -39,6 +40,7 @@ void LiveKitSignaling::handle_offer(const lk::SessionDescription& offer) {
 void LiveKitSignaling::handle_answer(const lk::SessionDescription& answer) {
   // Otherwise it answers an offer of an earlier gateway.
   if (!pending_offer_ || !std::exchange(pending_offer_->options.is_local_offer, false)) return;
+  if (!read_session_id(ConnectionRole::kMain, answer.sdp())) return;
   add_request(OfferMessage{[sdp = answer.sdp(), offered = *pending_offer_] {
     OfferRequest request = offered;
     request.offer = webrtc::parse_offer(sdp);

@@ -11,6 +11,8 @@ constexpr Duration kPathCheckInterval = 250ms;
 constexpr Duration kPathTimeout = 4s;
 // That of an IceServer::Session's own password.
 constexpr size_t kTransportSecretSize = 32;
+// Of a 64-bit number.
+constexpr size_t kMaxSessionIdSize = 20;
 // The first with LeaveRequest.action.
 constexpr int kLeaveActionProtocolVersion = 13;
 // Three layers with their retransmissions, of each track.
@@ -51,9 +53,28 @@ bool LiveKitSignaling::continue_transports() {
         {saved.sealed_keys(),
          saved.record_sequence(),
          static_cast<uint16_t>(saved.transport_sequence()),
-         {saved.rollover_counts().begin(), saved.rollover_counts().end()}},
+         {saved.rollover_counts().begin(), saved.rollover_counts().end()},
+         saved.sealed_parameters()},
         transport_secret_);
   });
+}
+
+// A peer connection draws its session id at random, and keeps it (RFC 8829, section 5.2).
+bool LiveKitSignaling::read_session_id(ConnectionRole role, std::string_view sdp) {
+  std::string& id = session_ids_.at(has_two_connections_ ? to_integer(role) : 0);
+  if (!id.empty()) return true;
+  const std::string_view origin = sdp.substr(std::min(sdp.find("\no="), sdp.size()));
+  const size_t start = origin.find(' ') + 1;
+  id = origin.substr(
+      start, std::min(origin.find_first_not_of("0123456789", start) - start, kMaxSessionIdSize));
+  MediaConnection& connection = get_owner().get_media_connection(role);
+  if (!connection.is_transport_locked()) return true;
+  if (!connection.unlock_transport(id)) {
+    end_session(lk::LeaveRequest::RECONNECT, lk::STATE_MISMATCH);
+    return false;
+  }
+  refresh_token();
+  return true;
 }
 
 void LiveKitSignaling::handle_sync_state(const lk::SyncState& state) {
@@ -150,12 +171,16 @@ void LiveKitSignaling::refresh_token() {
   token_.state.set_roster_version(roster_version);
   *token_.state.mutable_track_hashes() = {track_hashes.begin(), track_hashes.end()};
   for (const ConnectionRole role : list_roles()) {
-    const auto handover =
-        get_owner().get_media_connection(role).export_transport(transport_secret_);
+    const bool has_secret = !transport_secret_.empty();
+    const std::string& session_id = session_ids_.at(to_integer(role));
+    const auto handover = get_owner().get_media_connection(role).export_transport(
+        has_secret ? transport_secret_ : session_id);
     if (!handover) continue;
     livekit::state::Transport& saved = (*token_.state.mutable_transports())[to_integer(role)];
     saved.set_sealed_keys(handover->sealed_keys);
-    saved.set_has_secret(!transport_secret_.empty());
+    saved.set_has_secret(has_secret);
+    saved.set_sealed_parameters(has_secret || session_id.empty() ? ""
+                                                                 : handover->sealed_parameters);
     saved.set_record_sequence(handover->record_sequence);
     saved.set_transport_sequence(handover->transport_sequence);
     *saved.mutable_rollover_counts() = {handover->rollover_counts.begin(),

@@ -82,8 +82,9 @@ struct Client {
   // Accepts all sections of the gateway's offer.
   void send_answer(const std::string& offer) const {
     lk::SignalRequest request;
+    const std::string answer = std::regex_replace(offer, std::regex("\no=- \\d+"), "\no=- 2");
     request.mutable_answer()->set_sdp(
-        set_fingerprint(std::regex_replace(offer, std::regex("a=sendonly"), "a=recvonly")));
+        set_fingerprint(std::regex_replace(answer, std::regex("a=sendonly"), "a=recvonly")));
     send_request(request);
   }
 
@@ -190,10 +191,11 @@ class LiveKitFixture : public GatewayFixture {
                              : published.at(0);
   }
 
-  std::optional<ResumptionRecord> open_transport_without_secret(const livekit::AccessToken& token) {
+  std::optional<ResumptionRecord> open_transport(const livekit::AccessToken& token,
+                                                 const std::string& secret) {
     const std::vector keys{
         cluster::select_keys(cluster_.keys, cluster::KeyRole::kGateway).gateway.front() +
-        " transport"};
+        " transport" + secret};
     return open_record(keys, get_wall_time(), token.state.transports().at(0).sealed_keys());
   }
 

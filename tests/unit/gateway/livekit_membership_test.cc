@@ -54,7 +54,7 @@ class LiveKitMembershipTest : public LiveKitFixture {
 
   // Sends the close_notify of the connection that `token` continues.
   void close_transport(const livekit::AccessToken& token) {
-    const std::string state = open_transport_without_secret(token).value().state;
+    const std::string state = open_transport(token, /*secret=*/"1").value().state;
     ByteReader reader(as_bytes(state));
     reader.read<webrtc::SrtpKeys>();
     const auto [inbound, outbound] = reader.read<webrtc::RecordKeys>();

@@ -108,7 +108,7 @@ TEST_P(LiveKitTest, BrowsersTokenAndTheGatewayKeyDoNotOpenItsTransport) {
   connect_transport(transport, answer.sdp());
   for (const size_t gateway_index : {1, 0}) {
     const livekit::AccessToken token = client.take_token();
-    EXPECT_FALSE(open_transport_without_secret(token));
+    EXPECT_FALSE(open_transport(token, /*secret=*/""));
     client = connect_client(token, true, gateway_index);
     lk::SignalRequest request;
     request.mutable_track_setting();
@@ -125,11 +125,23 @@ TEST_P(LiveKitTest, BrowsersTokenAndTheGatewayKeyDoNotOpenItsTransport) {
 TEST_P(LiveKitTest, NativeTokenAndTheGatewayKeyDoNotOpenItsTransport) {
   const Client client = connect_client({create_token("ann")});
   connect_transport(add_transport(), negotiate_sections(client, 1).sdp());
-  const bool is_opened = open_transport_without_secret(client.take_token()).has_value();
-  testing::expect_known_issue([&] { EXPECT_FALSE(is_opened); });
+  EXPECT_FALSE(open_transport(client.take_token(), /*secret=*/""));
 }
 
-// FFmpeg's WHIP muxer makes such an offer.
+TEST_P(LiveKitTest, NativeTokenContinuesNoTransportWithoutItsSessionId) {
+  const Client first = connect_client({create_token("ann")});
+  connect_transport(add_transport(), negotiate_sections(first, 1).sdp());
+  const Client thief = connect_client(first.take_token(), true, 1);
+  lk::SignalRequest offer = make_publishing_offer("cid");
+  offer.mutable_offer()->set_sdp(
+      std::regex_replace(offer.offer().sdp(), std::regex("o=- 1"), "o=- 7"));
+  thief.send_request(offer);
+  run_for(1s);
+  EXPECT_THAT(thief.take_responses(lk::SignalResponse::kAnswer), IsEmpty());
+  EXPECT_EQ(thief.take_responses(lk::SignalResponse::kLeave).at(0).leave().action(),
+            lk::LeaveRequest::RECONNECT);
+}
+
 TEST_P(LiveKitTest, ConnectsAsTheDtlsClientOfAPassiveOffer) {
   const Client client = connect_client({create_token("ann")});
   lk::SignalRequest request = make_publishing_offer("cid");
