@@ -7,8 +7,11 @@ A session remembered such released sections, and the token did not.
 
 **Fix.** The token has them, and precedes the update that removes the track. The next gateway empties the section in one answer, and fills it in the next. The same covers a track that is unsubscribed and subscribed again.
 
-**Open.** Sids are still reused, and each room has a `PA_1`. The publisher's gateway, each receiver's and the RoomService derive a sid from the member id and the label alone. A new form would also change the sids that
-connected clients and a backend's earlier webhooks have. It was not attempted. `RepublishedTrackHasAnotherSid` and `test_participant_sids_differ_between_rooms` are expected to fail.
+**Participants' sids** repeated in every room, and now have the call's id. A connected client keeps the form that it got at its join, which its token names, and the events of a member that joined under release 0.6.0 keep the short one, so that `participant_left` matches `participant_joined`.
+Recipients can have either form. Marking new calls by their ids was rejected, because it takes bits from them. `test_participant_sids_differ_between_rooms` was an expected failure.
+
+**Open.** A track's sid is still reused (`RepublishedTrackHasAnotherSid`). The publisher's gateway, each receiver's and the RoomService derive it from the member id and the label alone. A counter in the publisher's details reaches neither the RoomService nor a resumed gateway in time,
+so each move would republish such a track. It belongs in the track catalog, which was not attempted.
 
 **Test.** `TrackThatReturnsDuringAnInterruptionLeavesItsSectionFirst`.
 

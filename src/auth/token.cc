@@ -203,6 +203,15 @@ uint32_t read_room_limit(const nlohmann::json& payload) {
   return 0;
 }
 
+MemberKind read_member_kind(const nlohmann::json& payload) {
+  // By MemberKind.
+  constexpr std::array kNames{"standard", "ingress", "egress", "sip", "agent"};
+  const nlohmann::json name = payload.value("kind", nlohmann::json());
+  const auto* entry =
+      std::ranges::find_if(kNames, [&](const char* known) { return name == known; });
+  return decode_member_kind(entry - kNames.begin());
+}
+
 TokenClaims read_livekit_claims(const nlohmann::json& payload) {
   read_room_limit(payload);
   const nlohmann::json& video = payload["video"];
@@ -218,8 +227,9 @@ TokenClaims read_livekit_claims(const nlohmann::json& payload) {
                      .can_update_profile = read_grant(video, "canUpdateOwnMetadata", false),
                      .is_hidden = read_grant(video, "hidden", false)},
           .profile = read_profile(payload),
-          .is_agent = payload.value("kind", nlohmann::json()) == "agent" ||
-                      video.value("agent", nlohmann::json()) == true};
+          .is_agent = read_member_kind(payload) == MemberKind::kAgent ||
+                      video.value("agent", nlohmann::json()) == true,
+          .kind = read_member_kind(payload)};
 }
 
 void read_times(const nlohmann::json& payload, TokenClaims& claims) {

@@ -27,6 +27,15 @@ inline constexpr const char* kAudience = "listcast";
 
 using listcast::Grants;
 
+// LiveKit's claim `kind`, with its numbers. Rosters store them.
+enum class MemberKind : uint8_t { kStandard, kIngress, kEgress, kSip, kAgent };
+
+// Returns kStandard for an unknown number.
+constexpr MemberKind decode_member_kind(uint32_t number) {
+  return number <= static_cast<uint32_t>(MemberKind::kAgent) ? static_cast<MemberKind>(number)
+                                                             : MemberKind::kStandard;
+}
+
 struct TokenClaims {
   std::string call;
   std::string identity;
@@ -41,8 +50,9 @@ struct TokenClaims {
   // and the next.
   Duration issue_time_error{};
   bool has_livekit_format = false;
-  // A LiveKit agent may transcribe other members. create_token ignores it.
+  // A LiveKit agent may transcribe other members. create_token ignores it and the next.
   bool is_agent = false;
+  MemberKind kind = MemberKind::kStandard;
 };
 
 // Holds either `claims` or an `error` that names the cause.

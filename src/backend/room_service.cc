@@ -8,6 +8,7 @@
 #include <semaphore>
 
 #include "admin/admin_server.h"
+#include "admin/visit_concurrently.h"
 #include "backend/call_reader.h"
 #include "backend/member_polls.h"
 #include "io/clock.h"
@@ -31,6 +32,8 @@ using Action = AdminRequest::Action;
 constexpr std::string_view kServicePrefix = "livekit.RoomService/";
 constexpr auto kProtobufContentType = "application/protobuf";
 
+// Of one list. The directory saves no tracks, so counting a room's publishers asks its members.
+constexpr size_t kMaxPolledRoomCount = 16;
 // A list of all calls holds their rosters in memory.
 std::counting_semaphore<2> list_permits{2};
 
@@ -72,8 +75,10 @@ api::TrackInfo describe_track(const Member& member, const membership::TrackSumma
   return info;
 }
 
-api::ParticipantInfo describe_participant(const Member& member, const CallTracks& tracks) {
-  api::ParticipantInfo participant = livekit::describe_participant(member);
+api::ParticipantInfo describe_participant(const Roster& roster, const Member& member,
+                                          const CallTracks& tracks) {
+  api::ParticipantInfo participant =
+      livekit::describe_participant(to_integer(roster.call_id), member);
   const auto entry = tracks.find(member.id);
   if (entry == tracks.end() || !member.grants.can_publish) return participant;
   for (const membership::TrackSummary& track : entry->second.tracks)
@@ -109,30 +114,21 @@ class RoomService {
       update.max_member_count =
           std::min<uint32_t>(request.max_participants(), kMaxVisibleMemberCount);
     }
-    return livekit::describe_room(fetch_roster(directory_, creation));
+    return describe_room(fetch_roster(directory_, creation));
   }
 
   api::ListRoomsResponse list_rooms(const api::ListRoomsRequest& request) const {
     require_grant(grants_.can_list_calls, "roomList");
     api::ListRoomsResponse response;
-    if (!request.names().empty()) {
-      std::set<std::string> names(request.names().begin(), request.names().end());
-      std::erase_if(names, [](const std::string& name) { return !auth::is_valid_name(name); });
-      for (const auto& roster : read_calls(directory_, std::vector(names.begin(), names.end()))) {
-        if (!roster) throw HttpError(503, "no directory majority could read one of the rooms");
-        if (roster->is_active()) *response.add_rooms() = livekit::describe_room(*roster);
-      }
-      return response;
-    }
-    list_permits.acquire();
-    const absl::Cleanup release_permit = [] { list_permits.release(); };
-    for (std::optional<std::string> after_name = ""; after_name;) {
-      CallPage page = list_calls(directory_, *after_name, kMaxPageSize);
-      if (page.error) throw HttpError(*page.error);
-      for (const Roster& roster : page.calls)
-        *response.add_rooms() = livekit::describe_room(roster);
-      after_name = std::move(page.next_after);
-    }
+    std::vector<Roster> polled_rosters;
+    const auto add_room = [&](const Roster& roster) {
+      *response.add_rooms() = livekit::describe_room(roster);
+      if (polled_rosters.size() < kMaxPolledRoomCount) polled_rosters.push_back(roster);
+    };
+    request.names().empty() ? visit_all_rooms(add_room) : visit_named_rooms(request, add_room);
+    admin::visit_concurrently(polled_rosters.size(), [&](size_t index) {
+      *response.mutable_rooms(static_cast<int>(index)) = describe_room(polled_rosters[index]);
+    });
     return response;
   }
 
@@ -145,7 +141,7 @@ class RoomService {
 
   api::Room update_room_metadata(const api::UpdateRoomMetadataRequest& request) const {
     require_admin_grant(request.room());
-    return livekit::describe_room(fetch_roster(
+    return describe_room(fetch_roster(
         directory_, {Action::kUpdateCall, request.room(), "", {.call = {request.metadata()}}}));
   }
 
@@ -157,7 +153,7 @@ class RoomService {
       const Roster roster = fetch_roster(directory_, {Action::kShow, request.room()});
       const CallTracks tracks = read_tracks(directory_, roster);
       for (const Member& member : roster.members)
-        *response.add_participants() = describe_participant(member, tracks);
+        *response.add_participants() = describe_participant(roster, member, tracks);
     } catch (const HttpError& error) {
       if (error.get_status() != 404) throw;
     }
@@ -167,7 +163,7 @@ class RoomService {
   api::ParticipantInfo get_participant(const api::RoomParticipantIdentity& request) const {
     require_admin_grant(request.room());
     const Roster roster = fetch_roster(directory_, {Action::kShow, request.room()});
-    return describe_participant(get_member(roster, request.identity()),
+    return describe_participant(roster, get_member(roster, request.identity()),
                                 read_tracks(directory_, roster));
   }
 
@@ -215,7 +211,7 @@ class RoomService {
     const Roster roster = fetch_roster(
         directory_, {Action::kUpdateMember, request.room(), request.identity(), {update}});
     if (const Member* member = roster.find_identity(request.identity()))
-      return describe_participant(*member, read_tracks(directory_, roster));
+      return describe_participant(roster, *member, read_tracks(directory_, roster));
     // The update is saved, and the member has left since.
     api::ParticipantInfo participant;
     participant.set_identity(request.identity());
@@ -236,8 +232,11 @@ class RoomService {
     if (!unknown_sids.empty()) {
       const Roster roster = fetch_roster(directory_, {Action::kShow, request.room()});
       for (const Member& member : roster.members) {
-        if (unknown_sids.erase(livekit::format_participant_sid(to_integer(member.id))) > 0)
-          data.recipients.insert(member.identity);
+        const auto is_member = [&](const std::string& sid) {
+          return livekit::is_participant_sid(sid, to_integer(roster.call_id),
+                                             to_integer(member.id));
+        };
+        if (std::erase_if(unknown_sids, is_member) > 0) data.recipients.insert(member.identity);
       }
     }
     DataOutcome outcome;
@@ -260,6 +259,38 @@ class RoomService {
   void require_admin_grant(const std::string& call_name) const {
     require_grant(!call_name.empty() && grants_.administered_call == call_name,
                   fmt::format("roomAdmin for room {:?}", call_name));
+  }
+
+  void visit_named_rooms(const api::ListRoomsRequest& request,
+                         const std::function<void(const Roster&)>& visit) const {
+    std::set<std::string> names(request.names().begin(), request.names().end());
+    std::erase_if(names, [](const std::string& name) { return !auth::is_valid_name(name); });
+    for (const auto& roster : read_calls(directory_, std::vector(names.begin(), names.end()))) {
+      if (!roster) throw HttpError(503, "no directory majority could read one of the rooms");
+      if (roster->is_active()) visit(*roster);
+    }
+  }
+
+  void visit_all_rooms(const std::function<void(const Roster&)>& visit) const {
+    list_permits.acquire();
+    const absl::Cleanup release_permit = [] { list_permits.release(); };
+    for (std::optional<std::string> after_name = ""; after_name;) {
+      CallPage page = list_calls(directory_, *after_name, kMaxPageSize);
+      if (page.error) throw HttpError(*page.error);
+      for (const Roster& roster : page.calls) visit(roster);
+      after_name = std::move(page.next_after);
+    }
+  }
+
+  api::Room describe_room(const Roster& roster) const {
+    api::Room room = livekit::describe_room(roster);
+    if (roster.members.empty()) return room;
+    const CallTracks tracks = read_tracks(directory_, roster);
+    room.set_num_publishers(std::ranges::count_if(roster.members, [&](const Member& member) {
+      return !member.grants.is_hidden &&
+             describe_participant(roster, member, tracks).is_publisher();
+    }));
+    return room;
   }
 
   // An SDK's tracks with one label can share a sid.

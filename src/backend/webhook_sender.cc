@@ -7,7 +7,6 @@
 #include <nlohmann/json.hpp>
 
 #include "backend/json_format.h"
-#include "backend/livekit_webhook.h"
 #include "crypto/keys.h"
 #include "io/clock.h"
 
@@ -126,6 +125,7 @@ void WebhookSender::finish_request(TimePoint now, Request& request, directory::R
   const auto [error, is_rejection] = request.result.get();
   if (error.empty()) {
     replica.finish_events(now, request.batch, /*is_delivered=*/true);
+    livekit_formatter_.release_events(request.batch);
     if (!status.error.empty()) spdlog::info("the webhook accepts events again");
     status.delivered_event_count += request.batch.events.size();
     for (Pacer* pacer : {&first_attempts_, &repetitions_}) {
@@ -152,7 +152,7 @@ bool WebhookSender::may_start_request(TimePoint now, const Pacer& pacer) const {
 void WebhookSender::start_request(directory::EventBatch batch, Pacer& pacer) {
   const auto bodies = std::make_shared<std::vector<std::string>>();
   if (target_->get_config().is_livekit) {
-    *bodies = format_livekit_events(batch);
+    *bodies = livekit_formatter_.format_events(batch);
   } else if (&pacer == &first_attempts_) {
     bodies->push_back(serialize_events(batch.events));
   } else {

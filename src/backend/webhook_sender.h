@@ -3,6 +3,7 @@
 #include <future>
 
 #include "backend/backend_file.h"
+#include "backend/livekit_webhook.h"
 #include "directory/replica.h"
 #include "http/async_client.h"
 #include "io/event_loop.h"
@@ -89,6 +90,7 @@ class WebhookSender {
   std::vector<Request> requests_;
   Pacer first_attempts_;
   Pacer repetitions_;
+  LiveKitWebhookFormatter livekit_formatter_;
 };
 
 }  // namespace listcast::backend

@@ -96,7 +96,9 @@ CallEvent decode_event(std::string_view register_name, const proto::CallEvent& e
           .member_id = MemberId{event.member_id()},
           .identity = event.identity(),
           .display_name = event.display_name(),
-          .reason = membership::decode_removal_reason(event.reason())};
+          .reason = membership::decode_removal_reason(event.reason()),
+          .member_kind = auth::decode_member_kind(event.member_kind()),
+          .has_unique_sid = event.has_unique_sid()};
 }
 
 std::string make_overflow_name(std::string_view call_name, uint64_t last_version) {

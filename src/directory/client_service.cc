@@ -306,6 +306,7 @@ std::optional<ClientService::Refusal> ClientService::read_token(const Request& r
   operation.member.identity = claims->identity;
   operation.member.grants = claims->grants;
   operation.member.profile = claims->profile;
+  operation.member.kind = claims->kind;
   operation.max_member_count = auth::read_max_member_count(request.token());
   operation.token = get_token_times(*claims);
   operation.issue_time_error = claims->issue_time_error;

@@ -155,6 +155,9 @@ struct CallEvent {
   std::string display_name;
   // For kCallEnded, that of the last member, or kExpired after a created call's timeout.
   membership::RemovalReason reason{};
+  auth::MemberKind member_kind{};
+  // See livekit::format_participant_sid.
+  bool has_unique_sid = false;
 
   friend bool operator==(const CallEvent&, const CallEvent&) = default;
 };

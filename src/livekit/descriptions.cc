@@ -43,9 +43,10 @@ proto::Room describe_room(const membership::Roster& roster) {
   return room;
 }
 
-proto::ParticipantInfo describe_participant(const membership::Member& member) {
+proto::ParticipantInfo describe_participant(uint64_t call_id, const membership::Member& member) {
   proto::ParticipantInfo participant;
-  participant.set_sid(format_participant_sid(to_integer(member.id)));
+  participant.set_sid(format_participant_sid(call_id, to_integer(member.id)));
+  participant.set_kind(static_cast<proto::ParticipantInfo::Kind>(member.kind));
   participant.set_identity(member.identity);
   participant.set_state(proto::ParticipantInfo::ACTIVE);
   participant.set_name(member.profile.name);

@@ -8,7 +8,8 @@ namespace listcast::livekit {
 
 proto::Room describe_room(const membership::Roster& roster);
 // Leaves the tracks and the version unset.
-proto::ParticipantInfo describe_participant(const membership::Member& member);
+// See format_participant_sid for `call_id`.
+proto::ParticipantInfo describe_participant(uint64_t call_id, const membership::Member& member);
 proto::DisconnectReason describe_removal(membership::RemovalReason reason);
 
 // Returns all sources for an empty list, as LiveKit does.

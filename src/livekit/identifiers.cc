@@ -31,8 +31,14 @@ std::string format_room_sid(uint64_t call_id) {
   return fmt::format("RM_{:016x}", call_id);
 }
 
-std::string format_participant_sid(uint32_t member_id) {
-  return fmt::format("PA_{}", member_id);
+std::string format_participant_sid(uint64_t call_id, uint32_t member_id) {
+  return call_id == 0 ? fmt::format("PA_{}", member_id)
+                      : fmt::format("PA_{}_{:016x}", member_id, call_id);
+}
+
+bool is_participant_sid(std::string_view sid, uint64_t call_id, uint32_t member_id) {
+  return sid == format_participant_sid(call_id, member_id) ||
+         sid == format_participant_sid(0, member_id);
 }
 
 std::string format_track_sid(uint32_t member_id, std::string_view label, bool is_video) {

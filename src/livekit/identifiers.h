@@ -17,7 +17,11 @@ struct TrackKey {
 };
 
 std::string format_room_sid(uint64_t call_id);
-std::string format_participant_sid(uint32_t member_id);
+// With a `call_id` of 0 it returns the form of release 0.6.0, which repeats in every room. A client
+// or a webhook's receiver that has learned a member's sid from that release keeps it.
+std::string format_participant_sid(uint64_t call_id, uint32_t member_id);
+// Whether `sid` is either form of that member's.
+bool is_participant_sid(std::string_view sid, uint64_t call_id, uint32_t member_id);
 // The result is a token of SDP, whatever the bytes of `label`.
 std::string format_track_sid(uint32_t member_id, std::string_view label, bool is_video);
 // Returns nothing unless `sid` is a result of format_track_sid.

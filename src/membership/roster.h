@@ -69,6 +69,7 @@ struct Member {
   SourceMask muted_sources = 0;
   // A Unix time, or 0 if it is unknown.
   uint32_t join_time_s = 0;
+  auth::MemberKind kind = auth::MemberKind::kStandard;
 
   // Returns the sources that the backend or the grants have blocked.
   SourceMask get_blocked_sources() const {

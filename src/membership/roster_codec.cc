@@ -42,6 +42,7 @@ void encode_member(const Member& member, proto::Member& message) {
   }
   message.set_muted_sources(member.muted_sources);
   message.set_join_time_s(member.join_time_s);
+  message.set_kind(to_integer(member.kind));
 }
 
 std::optional<Member> decode_member(const proto::Member& message) {
@@ -62,7 +63,8 @@ std::optional<Member> decode_member(const proto::Member& message) {
                 .profile = {profile->name.value_or(""), profile->metadata.value_or(""),
                             std::move(profile->attributes)},
                 .muted_sources = static_cast<SourceMask>(message.muted_sources() & kAllSources),
-                .join_time_s = message.join_time_s()};
+                .join_time_s = message.join_time_s(),
+                .kind = auth::decode_member_kind(message.kind())};
 }
 
 // Adds `entries`, whose ids ascend, and keeps `members` sorted.

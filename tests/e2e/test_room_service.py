@@ -216,22 +216,32 @@ def test_token_that_starts_a_room_limits_its_participants(deployment):
         deployment.join_call(sign_join_token(deployment, "pair", "cat"))
 
 
-@mark_known_issue("a roster has no member's kind")
 def test_agent_has_its_kind(deployment):
     with deployment.join_call(sign_join_token(deployment, "bots", "bot", kind="agent")):
         participant = deployment.call_sdk("getParticipant", "bots", "bot")
-    check_correct_behavior(participant["kind"] == "AGENT")
+    assert participant["kind"] == "AGENT"
 
 
-@mark_known_issue("a room's list asks no member")
 def test_room_counts_its_publishers(deployment):
     with deployment.join_call(deployment.create_token("stage", "ann")) as ann:
         ann.publish_track(listcast.TrackKind.AUDIO, codec="opus", label="microphone")
         [room] = deployment.call_sdk("listRooms", ["stage"])
-    check_correct_behavior(room["numPublishers"] == 1)
+    assert room["numPublishers"] == 1
 
 
-@mark_known_issue("it has the roster of its delivery")
+@mark_known_issue("a list asks only the members of its first rooms")
+def test_long_list_counts_the_publishers_of_every_room(deployment):
+    names = [f"long-{index:02}" for index in range(17)]
+    for name in names[:-1]:
+        deployment.call_sdk("createRoom", {"name": name})
+    with deployment.join_call(deployment.create_token(names[-1], "ann")) as ann:
+        ann.publish_track(listcast.TrackKind.AUDIO, codec="opus", label="microphone")
+        rooms = deployment.call_sdk("listRooms", names)
+    for name in names[:-1]:
+        deployment.call_sdk("deleteRoom", name)
+    check_correct_behavior(rooms[-1]["numPublishers"] == 1)
+
+
 def test_copies_of_a_webhook_are_equal(deployment, monkeypatch):
     def list_metadata():
         events = deployment.list_webhook_events("copied")
@@ -249,16 +259,15 @@ def test_copies_of_a_webhook_are_equal(deployment, monkeypatch):
         deployment.call_sdk("updateRoomMetadata", "copied", "second")
         count = len(list_metadata())
     wait_until(lambda: len(list_metadata()) > count)
-    check_correct_behavior(set(list_metadata()) == {"first"})
+    assert set(list_metadata()) == {"first"}
 
 
-@mark_known_issue("a sid has only the member id")
 def test_participant_sids_differ_between_rooms(deployment):
     sids = set()
     for room in ("left", "right"):
         with deployment.join_call(deployment.create_token(room, "ann")):
             sids.add(deployment.call_sdk("getParticipant", room, "ann")["sid"])
-    check_correct_behavior(len(sids) == 2)
+    assert len(sids) == 2
 
 
 def test_kick_revokes_the_old_token_and_admits_one_that_is_minted_at_once(deployment):

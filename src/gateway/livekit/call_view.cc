@@ -76,7 +76,7 @@ void LiveKitCallView::mark_resumed(Knowledge knowledge) {
 
 void LiveKitCallView::add_known_member(uint32_t member_id, const std::string& identity) {
   lk::ParticipantInfo& info = reported_participants_[member_id];
-  info.set_sid(livekit::format_participant_sid(member_id));
+  info.set_sid(livekit::format_participant_sid(call_id_, member_id));
   info.set_identity(identity);
 }
 
@@ -85,7 +85,7 @@ lk::ParticipantUpdate LiveKitCallView::take_changes(const membership::Roster& ro
                                                     const lk::ParticipantInfo& own_details) {
   std::map<uint32_t, lk::ParticipantInfo> current;
   if (const membership::Member* member = roster.find_member(MemberId{member_id})) {
-    current[member_id] = livekit::describe_participant(*member);
+    current[member_id] = livekit::describe_participant(call_id_, *member);
     current[member_id].MergeFrom(own_details);
   }
   tracks_.clear();
@@ -96,7 +96,7 @@ lk::ParticipantUpdate LiveKitCallView::take_changes(const membership::Roster& ro
     const membership::Member* member = roster.find_member(MemberId{participant.member_id});
     if (member == nullptr) continue;
     const uint32_t id = participant.member_id;
-    add_tracks(participant, current[id] = livekit::describe_participant(*member));
+    add_tracks(participant, current[id] = livekit::describe_participant(call_id_, *member));
     const uint32_t hash = hash_tracks(current[id]);
     const auto known = knowledge_.track_hashes.find(id);
     const bool has_changed = known != knowledge_.track_hashes.end() && known->second != hash;
@@ -159,20 +159,27 @@ void LiveKitCallView::add_tracks(const ParticipantDescription& participant,
     track.set_simulcast(source.layer_count > 1);
     track.set_mime_type(format_mime_type(source.kind, source.codec));
     // Of an SDK's tracks with one label, only the first has an identifier.
-    const LiveKitSubscriptions::Track entry{{participant.member_id, source.track_id}, track};
+    const LiveKitSubscriptions::Track entry{
+        {participant.member_id, source.track_id}, track, info.sid()};
     if (tracks_.try_emplace(sid, entry).second) *info.add_tracks() = std::move(track);
   }
+}
+
+uint32_t LiveKitCallView::count_publishers() const {
+  return std::ranges::count_if(reported_participants_, [](const auto& entry) {
+    return entry.second.is_publisher() && !entry.second.permission().hidden();
+  });
 }
 
 lk::SpeakersChanged LiveKitCallView::take_speaker_changes(const SpeakersEvent& event) {
   lk::SpeakersChanged changes;
   for (const uint32_t id : std::exchange(speaker_ids_, event.member_ids)) {
     if (std::ranges::count(speaker_ids_, id) == 0)
-      changes.add_speakers()->set_sid(livekit::format_participant_sid(id));
+      changes.add_speakers()->set_sid(livekit::format_participant_sid(call_id_, id));
   }
   for (size_t index = 0; index < speaker_ids_.size(); ++index) {
     lk::SpeakerInfo& speaker = *changes.add_speakers();
-    speaker.set_sid(livekit::format_participant_sid(speaker_ids_[index]));
+    speaker.set_sid(livekit::format_participant_sid(call_id_, speaker_ids_[index]));
     speaker.set_level(kLoudestLevel / static_cast<float>(index + 1));
     speaker.set_active(true);
   }
@@ -190,7 +197,7 @@ std::string encode_details(lk::ParticipantInfo details) {
   return details.SerializeAsString();
 }
 
-lk::ConnectionQualityUpdate describe_quality(const QualityEvent& event) {
+lk::ConnectionQualityUpdate describe_quality(uint64_t call_id, const QualityEvent& event) {
   constexpr std::array kQualities{lk::EXCELLENT, lk::GOOD, lk::POOR, lk::LOST};
   lk::ConnectionQualityUpdate update;
   for (const MemberQuality& member : event.members) {
@@ -198,7 +205,7 @@ lk::ConnectionQualityUpdate describe_quality(const QualityEvent& event) {
     // A client that is lost itself reconnects, which finds nobody if it is alone.
     const bool is_alone_and_lost = member.quality == Quality::kLost && event.members.size() == 1;
     lk::ConnectionQualityInfo& info = *update.add_updates();
-    info.set_participant_sid(livekit::format_participant_sid(member.member_id));
+    info.set_participant_sid(livekit::format_participant_sid(call_id, member.member_id));
     info.set_quality(is_alone_and_lost ? lk::POOR : kQualities.at(to_integer(member.quality)));
   }
   return update;

@@ -19,6 +19,8 @@ class LiveKitCallView {
     bool operator==(const Knowledge&) const = default;
   };
 
+  // See livekit::format_participant_sid. It precedes all other calls.
+  void set_call_id(uint64_t call_id) { call_id_ = call_id; }
   void set_participants(const ParticipantsEvent& event);
   // The client knows the call from an earlier gateway, and keeps tracks that lack their details.
   void mark_resumed(Knowledge knowledge);
@@ -39,12 +41,15 @@ class LiveKitCallView {
     return roster.version >= knowledge_.roster_version;
   }
   const std::vector<ParticipantDescription>& list_participants() const { return participants_; }
+  // Of the visible participants that take_changes has returned.
+  uint32_t count_publishers() const;
   lk::SpeakersChanged take_speaker_changes(const SpeakersEvent& event);
 
  private:
   void add_known_member(uint32_t member_id, const std::string& identity);
   void add_tracks(const ParticipantDescription& participant, lk::ParticipantInfo& info);
 
+  uint64_t call_id_ = 0;
   std::vector<ParticipantDescription> participants_;
   bool is_resumed_ = false;
   bool awaits_tracks_ = false;
@@ -58,6 +63,6 @@ class LiveKitCallView {
 
 // Returns what other gateways need to describe a member that has these tracks.
 std::string encode_details(lk::ParticipantInfo details);
-lk::ConnectionQualityUpdate describe_quality(const QualityEvent& event);
+lk::ConnectionQualityUpdate describe_quality(uint64_t call_id, const QualityEvent& event);
 
 }  // namespace listcast::gateway

@@ -52,9 +52,10 @@ lk::DataPacket make_user_packet(const std::string& topic, std::string payload) {
 }
 
 // Older SDKs read only these fields.
-void name_user(lk::DataPacket& packet, uint32_t sender_id, const std::string& sender_identity) {
+void name_user(lk::DataPacket& packet, const std::string& sender_sid,
+               const std::string& sender_identity) {
   if (!packet.has_user()) return;
-  packet.mutable_user()->set_participant_sid(livekit::format_participant_sid(sender_id));
+  packet.mutable_user()->set_participant_sid(sender_sid);
   packet.mutable_user()->set_participant_identity(sender_identity);
 }
 
@@ -312,9 +313,9 @@ void LiveKitDataBridge::deliver_message(TimePoint now, const client::ReceivedDat
     delivery = make_delivery(std::move(packet), fmt::format("{}{}", kHiddenSidPrefix, sender_id),
                              sequence);
   } else {
-    name_user(packet, sender_id, message.sender_identity);
-    delivery = make_delivery(std::move(packet), livekit::format_participant_sid(sender_id),
-                             sequence, message.sender_identity);
+    const std::string sid = livekit::format_participant_sid(options_.call_id, sender_id);
+    name_user(packet, sid, message.sender_identity);
+    delivery = make_delivery(std::move(packet), sid, sequence, message.sender_identity);
   }
   if (message.is_reliable) {
     delivery.confirm = [this, sender_id, id = message.message_id] {
@@ -334,7 +335,8 @@ void LiveKitDataBridge::deliver_text(TimePoint now, WallTime wall_time,
                                  {"timestamp", wall_time.time_since_epoch() / 1ms},
                                  {"message", message.text}};
   lk::DataPacket packet = make_user_packet(kChatTopic, http::serialize_json(fields));
-  name_user(packet, message.member_id, message.identity);
+  name_user(packet, livekit::format_participant_sid(options_.call_id, message.member_id),
+            message.identity);
   Delivery delivery =
       make_delivery(std::move(packet), fmt::format("{}{}", kTextSidPrefix, message.member_id),
                     message.sequence, message.identity);

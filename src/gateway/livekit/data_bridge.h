@@ -25,6 +25,8 @@ class LiveKitDataBridge {
     bool needs_first_packet = false;
     // Differs from those of the client's earlier gateways.
     uint64_t session_id = 0;
+    // See livekit::format_participant_sid.
+    uint64_t call_id = 0;
     std::function<void(ConnectionRole role, ByteView packet)> send_packet;
     // The client needs a token with the result of describe_state.
     std::function<void()> save_state;

@@ -17,8 +17,8 @@ std::vector<std::string> list_recipients(const livekit::proto::DataPacket& packe
                                : packet.destination_identities();
   std::vector<std::string> recipients(identities.begin(), identities.end());
   for (const std::string& sid : packet.user().destination_sids()) {
-    const auto member = std::ranges::find(roster.members, sid, [](const MemberInfo& entry) {
-      return livekit::format_participant_sid(entry.member_id);
+    const auto member = std::ranges::find_if(roster.members, [&](const MemberInfo& entry) {
+      return livekit::is_participant_sid(sid, roster.call_id, entry.member_id);
     });
     recipients.push_back(member != roster.members.end() ? member->identity : sid);
   }

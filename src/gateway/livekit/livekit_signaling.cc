@@ -96,6 +96,7 @@ LiveKitSignaling::LiveKitSignaling(std::shared_ptr<http::WebSocket> websocket,
     state_ = State::kAwaitingSyncState;
     is_continuing_ = awaits_sync_state_ = accepts_sync_state_ = true;
     subscriptions_.restore_state(token_.state);
+    view_.set_call_id(token_.state.call_id());
     view_.mark_resumed({token_.state.roster_version(),
                         {token_.state.track_hashes().begin(), token_.state.track_hashes().end()},
                         {token_.state.identities().begin(), token_.state.identities().end()}});
@@ -161,6 +162,8 @@ void LiveKitSignaling::handle_content(const JoinedEvent& event) {
   gateway_name_ = event.gateways.gateway;
   turn_ = event.turn;
   member_id_ = event.member_id;
+  if (!join_request_.reconnect()) token_.state.set_call_id(event.call_id);
+  view_.set_call_id(token_.state.call_id());
   // An SDK that does not number its packets cannot recognize a repeated one either.
   const bool drops_repetitions =
       !has_two_connections_ || token_.state.data().has_numbered_packets();
@@ -182,6 +185,7 @@ void LiveKitSignaling::handle_content(const JoinedEvent& event) {
           .needs_first_packet =
               has_two_connections_ || needs_nonzero_sequence(join_request_.client_info()),
           .session_id = static_cast<uint64_t>(get_owner().get_wall_time().time_since_epoch() / 1us),
+          .call_id = token_.state.call_id(),
           .send_packet = send_packet,
           .save_state = [this] { refresh_token(); },
           .confirm_text = std::bind_front(&LiveKitSignaling::confirm_text, this),
@@ -204,13 +208,14 @@ void LiveKitSignaling::start_session(const membership::Roster& roster) {
   if (!join_request_.reconnect()) {
     lk::JoinResponse response;
     *response.mutable_room() = livekit::describe_room(roster);
-    reported_room_ = response.room().SerializeAsString();
-    const std::string own_sid = livekit::format_participant_sid(member_id_);
+    const std::string own_sid = livekit::format_participant_sid(token_.state.call_id(), member_id_);
     const lk::ParticipantUpdate update =
         view_.take_changes(roster, member_id_, describe_own_tracks());
     for (const lk::ParticipantInfo& info : update.participants())
       *(info.sid() == own_sid ? response.mutable_participant()
                               : response.add_other_participants()) = info;
+    response.mutable_room()->set_num_publishers(view_.count_publishers());
+    reported_room_ = response.room().SerializeAsString();
     response.set_server_version(kServerVersion);
     *response.mutable_server_info() = describe_server(gateway_name_);
     response.set_ping_interval(kPingIntervalSeconds);

@@ -50,6 +50,7 @@ void LiveKitSignaling::report_changes() {
   announcements_.set_participants(view_.list_participants());
   lk::RoomUpdate room_update;
   *room_update.mutable_room() = livekit::describe_room(*roster);
+  room_update.mutable_room()->set_num_publishers(view_.count_publishers());
   if (is_current &&
       std::exchange(reported_room_, room_update.room().SerializeAsString()) != reported_room_)
     send_response(&lk::SignalResponse::mutable_room_update, std::move(room_update));
@@ -143,7 +144,8 @@ void LiveKitSignaling::handle_content(const SpeakersEvent& event) {
 void LiveKitSignaling::handle_content(const QualityEvent& event) {
   is_reported_lost_ = event.members.size() > 1 && event.members.front().quality == Quality::kLost;
   if (state_ == State::kJoined)
-    send_response(&lk::SignalResponse::mutable_connection_quality, describe_quality(event));
+    send_response(&lk::SignalResponse::mutable_connection_quality,
+                  describe_quality(token_.state.call_id(), event));
 }
 
 void LiveKitSignaling::handle_content(const LayerDemandEvent& event) {

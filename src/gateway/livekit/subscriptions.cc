@@ -137,8 +137,7 @@ void LiveKitSubscriptions::complete_offer(OfferRequest& request) {
     const std::string& sid = assigned_sids_[section.mid] = track.info.sid();
     apply_audio_options(track.info, section);
     request.subscriptions[track.source] = section.mid;
-    request.options.media_stream_ids[track.source] = {
-        livekit::format_participant_sid(track.source.member_id) + "|" + sid, sid};
+    request.options.media_stream_ids[track.source] = {track.participant_sid + "|" + sid, sid};
     unassigned_tracks.erase(sid);
     return true;
   };

@@ -11,6 +11,7 @@ class LiveKitSubscriptions {
   struct Track {
     webrtc::SourceId source;
     lk::TrackInfo info;
+    std::string participant_sid;
   };
 
   struct VideoSettings {

@@ -418,7 +418,7 @@ TEST_P(LiveKitDataTest, RepeatsNothingThatTheSyncStateNames) {
   start_bridge();
   lk::SyncState state;
   lk::DataChannelReceiveState& entry = *state.add_datachannel_receive_states();
-  entry.set_publisher_sid(livekit::format_participant_sid(2));
+  entry.set_publisher_sid(livekit::format_participant_sid(0, 2));
   entry.set_last_seq(5);
   bridge_.value().restore_channels(state);
   for (const uint64_t id : {5, 6})
@@ -432,7 +432,7 @@ TEST_P(LiveKitDataTest, OlderSdkSendsWithoutNumbersAndNamesRecipientsBySid) {
   start_bridge();
   const uint32_t member_id = participants_[2].core.get_member_id().value_or(0);
   for (const char* suffix : {"", "", "0"})
-    send_packet(0, livekit::format_participant_sid(member_id) + suffix);
+    send_packet(0, livekit::format_participant_sid(0, member_id) + suffix);
   run_steps(200ms);
   EXPECT_THAT(participants_[1].data_messages, IsEmpty());
   EXPECT_THAT(participants_[2].data_messages, SizeIs(2));
