@@ -239,8 +239,8 @@ void BrowserSession::send_error(const SignalingError& error, std::string_view re
   const std::string_view code = is_join_open ? "outcome_unknown" : error.get_code();
   ++resources_.error_counts[code];
   ErrorEvent event{code, error.what(), std::string(request_type), is_fatal};
-  event.is_by_backend =
-      code == "removed" && client_ && membership::is_by_backend(client_->core.get_removal_reason());
+  event.is_by_backend = code == "removed" &&
+                        (!client_ || membership::is_by_backend(client_->core.get_removal_reason()));
   if (is_full) event.retry_delay = Admission::draw_retry_delay(resources_.random);
   send_event(event);
   if (is_fatal) close_session();
@@ -328,6 +328,7 @@ void BrowserSession::handle_tick() {
   if (state_ == State::kQueued) start_join();
   if (const auto result = state_ == State::kProbing ? probe_->poll_result(now_) : std::nullopt)
     finish_probe(*result);
+  if (state_ == State::kReadingRemoval && probe_->poll_result(now_)) refuse_expired_record();
   dispatch_deferred_messages();
   dispatch_data_messages();
 

@@ -58,6 +58,8 @@ class BrowserSession final : MediaConnection::Handler,
   enum class State : uint8_t {
     kNew,
     kProbing,
+    // Of an expired record.
+    kReadingRemoval,
     kUnconfirmed,
     kQueued,
     kJoining,
@@ -92,6 +94,8 @@ class BrowserSession final : MediaConnection::Handler,
                      std::optional<membership::Predecessor> predecessor = {});
   void finish_probe(ProbeResultEvent result);
   void finish_rebuild();
+  void start_probe(const ResumptionRecord& record, bool reads_roster);
+  void refuse_expired_record();
   // Returns whether the browser has been sent to the call's gateway.
   bool try_redirect_join(const JoinRequest& request);
   void check_join_delay();

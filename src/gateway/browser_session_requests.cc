@@ -43,7 +43,7 @@ ConnectionTable::Key read_connection_key(const std::string& token, bool is_stand
 }  // namespace
 
 void BrowserSession::handle_message(TimePoint now, std::string_view message) {
-  if (state_ == State::kClosed) return;
+  if (state_ == State::kClosed || state_ == State::kReadingRemoval) return;
   run_guarded(now, [&] {
     message_time_ = now;
     const double cost = get_message_cost(message);
@@ -206,13 +206,15 @@ void BrowserSession::handle_request(const CancelJoinRequest& request) {
 
 void BrowserSession::handle_request(const ProbeRequest& request) {
   require_state({State::kNew});
-  const ResumptionRecord record = read_record(request.record, resources_.host.get_wall_time());
+  start_probe(read_record(request.record, resources_.host.get_wall_time()), request.reads_roster);
+  set_state(State::kProbing);
+}
+
+void BrowserSession::start_probe(const ResumptionRecord& record, bool reads_roster) {
   probe_ = std::make_unique<ClusterProbe>(
       *resources_.config, read_claims(client::read_resumption_token(record.state)).call,
       resources_.host, resources_.random);
-  if (request.reads_roster)
-    probe_->read_roster(now_, client::read_resumption_credentials(record.state));
-  set_state(State::kProbing);
+  if (reads_roster) probe_->read_roster(now_, client::read_resumption_credentials(record.state));
 }
 
 void BrowserSession::handle_request(const RebuildRequest& request) {
@@ -300,7 +302,23 @@ void BrowserSession::handle_request(const StandbyRequest& request) {
 }
 
 void BrowserSession::handle_request(const ResumeRequest& request) {
+  if (state_ == State::kNew && request.reports_removal) {
+    const ResumptionRecord record = read_record(request.record, WallTime::min());
+    if (record.expiry < resources_.host.get_wall_time()) {
+      start_probe(record, /*reads_roster=*/true);
+      return set_state(State::kReadingRemoval);
+    }
+  }
   resume_membership(request, /*is_leave=*/false);
+}
+
+void BrowserSession::refuse_expired_record() {
+  const auto reason = probe_->get_removal_reason().value_or(membership::RemovalReason::kUnknown);
+  if (membership::is_by_backend(reason))
+    return send_error({"removed", "the member was removed, or the call has ended"}, "resume", true);
+  if (reason == membership::RemovalReason::kReplaced)
+    return send_error({"replaced", "the same identity has joined elsewhere"}, "resume", true);
+  send_error({"invalid_record", "record has expired"}, "resume", true);
 }
 
 void BrowserSession::resume_membership(const ResumeRequest& request, bool is_leave) {

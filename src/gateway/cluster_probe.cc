@@ -75,7 +75,7 @@ void ClusterProbe::poll_directory(TimePoint now) {
   while (const std::optional<membership::DirectoryEvent> event = directory_->poll_event()) {
     const auto* result = std::get_if<membership::RequestResult>(&*event);
     if (const auto* removal = std::get_if<membership::MemberRemoved>(&*event)) {
-      can_rejoin_ = membership::allows_rejoin(removal->reason);
+      removal_reason_ = removal->reason;
       roster_version_ = kMaxRosterVersion;
     } else if (result != nullptr && result->outcome == membership::Outcome::kSaved) {
       roster_version_ = std::max(roster_version_.value_or(0), directory_->get_roster().version);

@@ -27,7 +27,9 @@ class ClusterProbe {
   // Call it several times per second, until it returns the result.
   std::optional<ProbeResultEvent> poll_result(TimePoint now);
   // Whether the read has found that the member has left or expired.
-  bool can_rejoin() const { return can_rejoin_; }
+  bool can_rejoin() const { return removal_reason_ && membership::allows_rejoin(*removal_reason_); }
+  // Absent unless the read has found a removal.
+  std::optional<membership::RemovalReason> get_removal_reason() const { return removal_reason_; }
 
  private:
   void handle_batches(TimePoint now, std::span<const ReceivedBatch> batches);
@@ -45,7 +47,7 @@ class ClusterProbe {
   // Absent unless a read is pending.
   std::optional<membership::DirectoryClient> directory_;
   std::optional<uint64_t> roster_version_;
-  bool can_rejoin_ = false;
+  std::optional<membership::RemovalReason> removal_reason_;
 };
 
 }  // namespace listcast::gateway

@@ -139,7 +139,8 @@ JoinRequest read_join(const json& message) {
 
 ResumeRequest read_resumption(const json& message) {
   return {read_text(message, "record"), read_integer<uint16_t>(message, "attempt", 1),
-          read_flag(message, "handover", false), read_flag(message, "failover", false)};
+          read_flag(message, "handover", false), read_flag(message, "failover", false),
+          /*reports_removal=*/true};
 }
 
 OfferRequest read_offer(const json& message) {

@@ -64,6 +64,9 @@ struct ResumeRequest {
   bool is_handover = false;
   // As in StandbyRequest.
   bool is_failover = false;
+  // Whether the refusal of an expired record should name a removal by the backend or by another
+  // join.
+  bool reports_removal = false;
 };
 
 // Asks the directory first. It joins if the member has left or expired, and else resumes.

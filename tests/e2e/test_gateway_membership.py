@@ -570,7 +570,6 @@ def test_cancellation_with_an_expired_token_is_an_error(cluster: Cluster) -> Non
     assert (error["code"], error["request"]) == ("token_expired", "cancel_join")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No directory is asked about it")
 def test_expired_record_of_a_kicked_member_is_reported_as_removed(
     cluster: Cluster, tmp_path: Path
 ) -> None:
@@ -581,10 +580,10 @@ def test_expired_record_of_a_kicked_member_is_reported_as_removed(
     cluster.stop_node(SECOND)
     cluster.start_node(SECOND, environment=clock.environment)
     cluster.wait_until_ready()
-    code = Connection(cluster, SECOND, "resume", record=record).read_message("error")["code"]
-    if code not in ("removed", "invalid_record"):
-        pytest.fail(code)
-    assert code == "removed"
+    connection = Connection(cluster, SECOND, "resume", record=record)
+    connection.send_state(peer_id=2)
+    error = connection.read_message("error")
+    assert (error["code"], error["by_backend"]) == ("removed", True)
 
 
 def test_full_gateway_saves_a_leave(cluster: Cluster) -> None:
