@@ -11,6 +11,7 @@
 #include "cli/shard_installer.h"
 #include "cluster/reload.h"
 #include "directory/restore.h"
+#include "fleet/config_store.h"
 #include "monitor/shard_health.h"
 
 namespace listcast::cli {
@@ -124,8 +125,9 @@ class RestoreCommand final : public Command {
   void add_options(CLI::App& app) override {
     file_option_ = app.add_option("file", file_, "A backup (default: what the disks still hold)")
                        ->type_name("FILE");
-    app.add_flag("--keep-members", keeps_members_,
-                 "Keep the calls running and earlier tokens valid. Later kicks are lost.");
+    app.add_flag(
+        "--keep-members", keeps_members_,
+        "Keep the calls running and earlier tokens valid. Kicks that no disk has are lost.");
     app.add_flag("--rotated-keys", has_rotated_keys_,
                  "Accept FILE on empty disks although the directory key has changed since")
         ->needs(file_option_);
@@ -165,6 +167,7 @@ class RestoreCommand final : public Command {
     if (file_backup) check_origin(*file_backup, disks, has_directory_id(reports));
     check_need(disks, has_directory_id(reports));
     Backup source = file_backup ? std::move(*file_backup) : Backup(disks);
+    directory::adopt_later_values(source, disks, fleet::kConfigCallName);
     update_cluster_file(source, disks, cluster::load_versioned_config(options_.get_cluster_file()),
                         options_.load_keys());
 

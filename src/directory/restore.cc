@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "directory/call_events.h"
 #include "directory/call_record.h"
 
 namespace listcast::directory {
@@ -63,6 +64,23 @@ BackupShard merge_surviving_disks(std::span<const ShardSnapshot> snapshots) {
                         : BackupSource::kNoIntactDisk};
   for (const ShardSnapshot& snapshot : snapshots) merge_content(shard.content, snapshot.content);
   return shard;
+}
+
+void adopt_later_values(Backup& backup, const Backup& disks, std::string_view excluded_call_name) {
+  // A restore onto blank disks changes the id, and the ballots of two histories have no order.
+  if (backup.directory_id != disks.directory_id) return;
+  for (const auto& [index, disk] : disks.shards) {
+    const auto shard = backup.shards.find(index);
+    if (shard == backup.shards.end() || disk.source != BackupSource::kOneTimeline) continue;
+    ShardContent& content = shard->second.content;
+    for (const auto& [name, accepted] : disk.content.values) {
+      if (accepted.first.counter <= content.purge_floor ||
+          get_call_name(name) == excluded_call_name)
+        continue;
+      auto& latest = content.values[name];
+      if (accepted.first > latest.first) latest = accepted;
+    }
+  }
 }
 
 ShardInstallation prepare_installation(const Backup& backup, uint32_t shard_index,

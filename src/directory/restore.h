@@ -33,6 +33,11 @@ std::optional<uint64_t> find_common_ancestor(std::span<const ShardSnapshot> snap
 // Merges the copies that the disks of a stopped shard hold.
 BackupShard merge_surviving_disks(std::span<const ShardSnapshot> snapshots);
 
+// Replaces each value of `backup` with any later one that an intact disk of the same directory
+// holds, so that a restore undoes no change that is left. The registers of `excluded_call_name`
+// stay.
+void adopt_later_values(Backup& backup, const Backup& disks, std::string_view excluded_call_name);
+
 // Throws BackupError if `backup` lacks the shard, or does not suit `options`.
 ShardInstallation prepare_installation(const Backup& backup, uint32_t shard_index,
                                        const RestoreOptions& options, Random& random);

@@ -145,6 +145,31 @@ def test_backup_beside_a_dead_node_restores_a_total_loss(directory, context, tmp
             listcast.Client(context, token).join().wait()
 
 
+def test_restore_of_a_file_keeps_the_later_kicks_of_the_remaining_disk(make_cluster, tmp_path):
+    cluster = make_cluster(site_count=1, replica_count=3)
+    cluster.start_all()
+    names = list(cluster.read_nodes("directory"))
+    backup = tmp_path / "backup"
+    with listcast.Context(cluster.cluster_file) as context:
+        tokens = [cluster.create_token("demo", identity) for identity in ("ann", "eve")]
+        clients = [listcast.Client(context, token) for token in tokens]
+        for client in clients:
+            client.join().wait()
+        cluster.run_command("directory", "backup", backup)
+        # The first node is then in the kick's majority.
+        cluster.stop_node(names[2], signal.SIGKILL)
+        cluster.run_command("call", "kick", "demo", "eve")
+        cluster.stop_node(names[1], signal.SIGKILL)
+        for name in names[1:]:
+            shutil.rmtree(cluster.get_data_directory(name))
+        start_nodes(cluster, names[1:])
+        cluster.run_command("directory", "restore", backup, "--keep-members", cwd=tmp_path)
+        members = cluster.run_json("call", "show", "demo")["members"]
+        assert [member["identity"] for member in members] == ["ann"]
+        with pytest.raises(listcast.ListcastError, match="kick"):
+            listcast.Client(context, tokens[1]).join().wait()
+
+
 def test_admin_token_alone_reads_no_register(directory, tmp_path):
     with pytest.raises(urllib.error.HTTPError, match="401"):
         directory.fetch_text(NODES[0], "/v1/shards/0/registers")
