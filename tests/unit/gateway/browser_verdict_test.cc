@@ -169,6 +169,14 @@ TEST_P(BrowserVerdictTest, GatewayThatNoBrowserReachesIsReportedUntilOneDoes) {
   EXPECT_FALSE(telemetries_[0].get_status().is_cut_off_from_browsers);
 }
 
+TEST_P(BrowserVerdictTest, KnownIssueGatewayWithoutBrowsersThatNoRelayAnswersIsReported) {
+  drop_datagrams([](const Datagram& datagram) {
+    return datagram.destination.get_ipv4() == kFirstGatewayHost;
+  });
+  sample_for(kAttributionTimeout);
+  testing::expect_known_issue([&] { EXPECT_FALSE(list_verdicts().empty()); });
+}
+
 TEST_P(BrowserVerdictTest, BrowsersThatLeaveDoNotCutOffTheirGateway) {
   start_browsers();
   for (MemoryBrowser& browser : browsers_) browser.session.leave_call(now());

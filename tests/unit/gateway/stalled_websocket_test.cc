@@ -3,6 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "tests/support/known_issue.h"
 #include "tests/support/webrtc_offer.h"
 #include "tests/unit/gateway/gateway_fixture.h"
 
@@ -46,6 +47,37 @@ TEST_P(StalledWebSocketTest, AbandonedResumptionDoesNotSupersedeALaterOne) {
   send_message(abandoned, {{"type", "resume"}, {"record", record}, {"attempt", 1}});
   EXPECT_FALSE(current->is_closed);
   EXPECT_EQ(find_last_message(abandoned, "error")["code"], "superseded");
+}
+
+TEST_P(StalledWebSocketTest, KnownIssueKickIsReportedAfterTheDirectoryHasForgottenIt) {
+  const json resumption = {{"type", "resume"},
+                           {"record", find_last_message(websocket_, "resumption").at("record")}};
+  const std::string call_name = find_last_message(websocket_, "joined").at("call");
+  const auto kick_member = [&](const std::string& identity) {
+    replica_->submit_admin_request(now(),
+                                   {directory::AdminRequest::Action::kKick, call_name, identity},
+                                   [](const directory::AdminResult& /*result*/) {});
+    run_for(1s);
+  };
+  const auto replace_guest = [&](int index) {
+    const std::string identity = "guest " + std::to_string(index);
+    send_message(gateways_[0].open_websocket(),
+                 {{"type", "join"}, {"token", create_token(identity)}});
+    kick_member(identity);
+  };
+  const auto resume_member = [&] {
+    const WebSocket websocket = gateways_[1].open_websocket();
+    send_message(websocket, resumption);
+    return find_last_message(websocket, "error").at("code");
+  };
+  kick_member("ann");
+  for (int index = 0; index < 4; ++index) replace_guest(index);
+  run_for(3min);
+  ASSERT_EQ(resume_member(), "removed");
+  run_for(membership::kPurgeInterval);
+  replace_guest(4);
+  const json code = resume_member();
+  testing::expect_known_issue([&] { EXPECT_EQ(code, "removed"); });
 }
 
 TEST_P(StalledWebSocketTest, LiftedMuteThatThePageHasNotSeenLeavesItsCameraOff) {

@@ -1,1 +1,1 @@
-listcast_add_unit_test(livekit listcast_livekit)
+listcast_add_unit_test(livekit listcast_backend listcast_livekit)
