@@ -149,6 +149,8 @@ void GatewayCore::measure_load(TimePoint now) {
                          .peer_count = standby_peer_count_};
   for (const auto& [id, session] : sessions_) session->add_to_admission_state(now, state);
   resources.admission.set_state(state);
+  // The packets of a lone member wait for a round at two gateways, and for their relay.
+  if (2 * count_calls() > state.member_count) resources.hold_policy.request_short_rounds(now);
   resources.near_sites.handle_tick(now, *resources.config);
   const bool was_usable = resources.health.get_health(now) < Health::kSlow;
   resources.health.handle_tick(now, *resources.config,

@@ -19,7 +19,7 @@ constexpr int kLatePercent = 2;
 constexpr Duration kMarginStep = 20us;
 // Between these utilizations, the hold grows from nothing to its maximum.
 constexpr double kIdleUtilization = 0.05;
-constexpr double kBusyUtilization = 0.12;
+constexpr double kBusyUtilization = 0.1;
 // Half of the burst of a browser's pacer.
 constexpr Duration kShortRoundInterval = 1ms;
 // Up to this utilization, wakeups are a large part of a thread's time, and a packet hardly waits
