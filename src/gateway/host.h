@@ -1,6 +1,7 @@
 // What a GatewayCore needs of its driver: a media thread, a test or a simulation.
 #pragma once
 
+#include <cstring>
 #include <functional>
 #include <memory>
 
@@ -19,7 +20,11 @@ struct IceRoute {
   SocketAddress address;
   bool is_tcp = false;
 
-  friend bool operator==(const IceRoute&, const IceRoute&) = default;
+  // The comparison of two arrays would be a call into the C library.
+  friend bool operator==(const IceRoute& left, const IceRoute& right) {
+    return left.address.port == right.address.port && left.is_tcp == right.is_tcp &&
+           std::memcmp(&left.address.ip, &right.address.ip, sizeof(left.address.ip)) == 0;
+  }
   template <typename Hash>
   friend Hash AbslHashValue(Hash hash, const IceRoute& route) {
     return Hash::combine(std::move(hash), route.address, route.is_tcp);

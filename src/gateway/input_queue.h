@@ -18,6 +18,8 @@ class DatagramList {
 
   // Calls `handle_datagram` with the arguments of each add_datagram.
   void visit_datagrams(const auto& handle_datagram) const {
+    prefetch_memory(entries_.data(), entries_.size() * sizeof(Entry));
+    prefetch_memory(bytes_.data(), std::min(bytes_.size(), kMaxPrefetchSize));
     ByteReader reader(bytes_);
     for (const Entry& entry : entries_)
       handle_datagram(entry.arrival_time, entry.route, reader.read_bytes(entry.size));
@@ -33,6 +35,9 @@ class DatagramList {
   size_t get_memory_size() const { return bytes_.size() + entries_.size() * sizeof(Entry); }
 
  private:
+  // A third of the first cache level.
+  static constexpr size_t kMaxPrefetchSize = 16 * 1024;
+
   struct Entry {
     TimePoint arrival_time;
     IceRoute route;

@@ -3,22 +3,22 @@
 namespace listcast::gateway {
 
 TimerQueue::Timer::Timer(TimerQueue& queue, Callback callback)
-    : queue_(queue),
-      callback_(std::move(callback)),
-      handle_(queue.heap_.push({kNever, ++queue.timer_count_, this})) {}
+    : queue_(queue), callback_(std::move(callback)), sequence_(++queue.timer_count_) {}
 
 void TimerQueue::Timer::set_deadline(TimePoint deadline) {
   if (std::exchange(deadline_, deadline) == deadline) return;
-  (*handle_).deadline = deadline;
-  queue_.heap_.update(handle_);
+  queue_.heap_.schedule(*this, deadline);
 }
 
 void TimerQueue::start_round(TimePoint now) {
-  while (!heap_.empty() && heap_.top().deadline <= now) {
-    Timer& timer = *heap_.top().timer;
+  due_timers_.clear();
+  while (heap_.get_earliest_deadline() <= now) {
+    Timer& timer = heap_.get_earliest_item();
+    due_timers_.emplace_back(timer.deadline_, timer.sequence_, &timer);
     timer.set_deadline(kNever);
-    timer.wake();
   }
+  std::ranges::sort(due_timers_);
+  for (const auto& [deadline, sequence, timer] : due_timers_) timer->wake();
 }
 
 bool TimerQueue::run_next_timer(TimePoint now) {
@@ -31,7 +31,7 @@ bool TimerQueue::run_next_timer(TimePoint now) {
 
 TimePoint TimerQueue::get_next_deadline() const {
   if (!ready_timers_.empty()) return {};
-  return heap_.empty() ? kNever : heap_.top().deadline;
+  return heap_.get_earliest_deadline();
 }
 
 }  // namespace listcast::gateway

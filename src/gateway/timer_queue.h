@@ -1,10 +1,12 @@
 #pragma once
 
-#include <boost/heap/d_ary_heap.hpp>
 #include <boost/intrusive/list.hpp>
 #include <functional>
+#include <tuple>
+#include <utility>
 
 #include "base/time.h"
+#include "link/timer_heap.h"
 
 namespace listcast::gateway {
 
@@ -27,17 +29,6 @@ class TimerQueue {
   class Timer;
 
  private:
-  struct Entry {
-    TimePoint deadline;
-    // Orders equal deadlines by the age of their timers.
-    uint64_t sequence = 0;
-    Timer* timer = nullptr;
-
-    bool operator<(const Entry& other) const {
-      return std::pair(deadline, sequence) > std::pair(other.deadline, other.sequence);
-    }
-  };
-  using Heap = boost::heap::d_ary_heap<Entry, boost::heap::arity<4>, boost::heap::mutable_<true>>;
   using Hook =
       boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
@@ -51,7 +42,7 @@ class TimerQueue {
     Timer(TimerQueue& queue, Callback callback);
     Timer(const Timer&) = delete;
     Timer& operator=(const Timer&) = delete;
-    ~Timer() { queue_.heap_.erase(handle_); }
+    ~Timer() { queue_.heap_.cancel(*this); }
 
     // Runs the callback in the round in progress, or else in the next. It has no effect within the
     // timer's own callback, whose result has to include the reason.
@@ -73,12 +64,15 @@ class TimerQueue {
 
    private:
     friend class TimerQueue;
+    friend class link::TimerHeap<Timer>;
 
     void set_deadline(TimePoint deadline);
 
     TimerQueue& queue_;
     const Callback callback_;
-    const Heap::handle_type handle_;
+    // Orders equal deadlines by the age of their timers.
+    const uint64_t sequence_;
+    uint32_t timer_id_ = link::kNotScheduled;
     // That of the heap's entry, which is in another cache line.
     TimePoint deadline_ = kNever;
   };
@@ -91,7 +85,9 @@ class TimerQueue {
   TimePoint get_next_deadline() const;
 
  private:
-  Heap heap_;
+  link::TimerHeap<Timer> heap_;
+  // Used only by start_round.
+  std::vector<std::tuple<TimePoint, uint64_t, Timer*>> due_timers_;
   boost::intrusive::list<Timer, boost::intrusive::constant_time_size<false>> ready_timers_;
   uint64_t timer_count_ = 0;
 };

@@ -67,7 +67,7 @@ std::vector<SharedPacket> Downlink::handle_feedback(TimePoint now,
   std::optional<Duration> delay;
   const size_t covered_count = std::min(sent_packets_.size(), feedback.arrival_times.size());
   std::for_each_n(sent_packets_.begin(), covered_count, [](const SentPacket& sent) {
-    if (sent.packet) sent.packet->prefetch_header();
+    if (sent.packet) sent.packet->prefetch_state();
   });
   for (const std::optional<Duration>& arrival_time : feedback.arrival_times) {
     const uint16_t age = next_sequence_ - sequence++;

@@ -117,8 +117,8 @@ class Downlink {
   // That of the first of `duplicates_`.
   TimePoint duplicate_time_ = kNever;
   TimePoint probe_end_time_ = kNever;
-  absl::InlinedVector<SharedPacket, 8> staged_video_;
-  absl::InlinedVector<SharedPacket, 8> staged_small_packets_;
+  absl::InlinedVector<SharedPacket, 16> staged_video_;
+  absl::InlinedVector<SharedPacket, 16> staged_small_packets_;
 
   Sink sink_;
   BatchPlanner planner_;

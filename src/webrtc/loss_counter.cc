@@ -16,14 +16,15 @@ constexpr Duration kStreamStartDuration = 1s;
 }  // namespace
 
 void LossCounter::add_result(TimePoint now, uint16_t sequence, bool is_missing, uint32_t ssrc) {
-  if (is_missing && !first_arrival_times_.contains(ssrc)) return;
-  const TimePoint first_arrival_time = first_arrival_times_.try_emplace(ssrc, now).first->second;
+  if (is_missing) {
+    const auto first = first_arrival_times_.find(ssrc);
+    if (first == first_arrival_times_.end()) return;
+    missing_packets_.push_back({now, sequence, ssrc, now < first->second + kStreamStartDuration});
+  } else if (std::exchange(known_ssrcs_[ssrc / 2 % known_ssrcs_.size()], ssrc) != ssrc) {
+    first_arrival_times_.try_emplace(ssrc, now);
+  }
   ++count_.packet_count;
   recent_ratio_ -= recent_ratio_ / kAveragingCount;
-  if (is_missing) {
-    missing_packets_.push_back(
-        {now, sequence, ssrc, now < first_arrival_time + kStreamStartDuration});
-  }
   while (!missing_packets_.empty() && (now - missing_packets_.front().time >= kReorderAllowance ||
                                        missing_packets_.size() > kMaxMissingCount)) {
     if (!missing_packets_.front().is_stream_starting) recent_ratio_ += 1 / kAveragingCount;
@@ -42,6 +43,7 @@ void LossCounter::add_totals(LossCount loss) {
 
 void LossCounter::remove_stream(uint32_t ssrc) {
   first_arrival_times_.erase(ssrc);
+  known_ssrcs_ = {};
   std::erase_if(missing_packets_, [&](const auto& missing) { return missing.ssrc == ssrc; });
 }
 

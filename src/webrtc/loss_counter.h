@@ -2,7 +2,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <deque>
+#include <optional>
 
 #include "base/time.h"
 #include "webrtc/counters.h"
@@ -42,6 +44,8 @@ class LossCounter {
 
   // By SSRC.
   absl::flat_hash_map<uint32_t, TimePoint> first_arrival_times_;
+  // Some of its keys, by half their value, which spares most packets its two cache misses.
+  std::array<std::optional<uint32_t>, 16> known_ssrcs_;
   std::deque<MissingPacket> missing_packets_;
   LossCount count_;
   double recent_ratio_ = 0;

@@ -46,6 +46,7 @@ class alignas(64) OutgoingPacket {
   Bytes copy_datagram() const;
   // These start loading a part of the packet into the cache.
   void prefetch_header() const { prefetch_memory(this, sizeof(*this) - sizeof(head_)); }
+  void prefetch_state() const { prefetch_memory(this, 1); }
   void prefetch_body() const { prefetch_memory(body_.data(), body_.size()); }
   void prefetch_reference_count() const { storage_.prefetch_bytes(0); }
   // Changes the form to kSrtp.
