@@ -234,7 +234,7 @@ void CallTransport::handle_record_expired(TimePoint now, link::Session& session,
     return;
   const std::optional<wire::MediaRecord> media = wire::parse_media_record(type, record);
   if (!media || media->payload.empty()) return;
-  if (type != wire::kSharedMediaRecord) return get_owner(session).handle_expired_media(now, *media);
+  if (!wire::is_shared_media(type)) return get_owner(session).handle_expired_media(now, *media);
   for (TransportMember* member : members_) {
     if (member->attachment.id == media->header.sender) member->handle_expired_media(now, *media);
   }

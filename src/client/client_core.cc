@@ -247,7 +247,8 @@ ErrorCode ClientCore::unpublish_track(TimePoint now, std::uint8_t track_id) {
 }
 
 SendResult ClientCore::send(TimePoint now, std::uint8_t track_id,
-                            std::span<const std::uint8_t> payload, PacketFlags flags) {
+                            std::span<const std::uint8_t> payload, PacketFlags flags,
+                            Duration held_time) {
   const TrackCatalog::Entry* track = implementation_->settings.tracks.find_track(track_id);
   MediaSession* media_session = implementation_->find_media_session();
   if (track == nullptr) return {ErrorCode::kUnknownTrack};
@@ -259,7 +260,7 @@ SendResult ClientCore::send(TimePoint now, std::uint8_t track_id,
   if (track->is_muted) return {ErrorCode::kTrackMuted};
   if (media_session == nullptr) return {ErrorCode::kNotJoined};
   if (!media_session->can_publish()) return {ErrorCode::kPermissionDenied};
-  return {ErrorCode::kOk, media_session->send_packet(now, track_id, payload, flags)};
+  return {ErrorCode::kOk, media_session->send_packet(now, track_id, payload, flags, held_time)};
 }
 
 void ClientCore::flush(TimePoint now) {

@@ -210,9 +210,10 @@ class ClientCore {
   // available to receivers at its last rate.
   void set_track_suspended(std::uint8_t track_id, bool is_suspended);
   // Copies `payload` (1 to kMaxPayloadBytes bytes). Returns kNotJoined until the join is saved. The
-  // deadline becomes `now`: consecutive sends leave together at the next handle_timeout.
+  // deadline becomes `now`: consecutive sends leave together at the next handle_timeout. The relays
+  // shorten their hold by `held_time`, for which a gateway has already held the packet.
   SendResult send(TimePoint now, std::uint8_t track_id, std::span<const std::uint8_t> payload,
-                  PacketFlags flags = {});
+                  PacketFlags flags = {}, Duration held_time = {});
 
   // Sends what send() has queued without waiting for handle_timeout.
   void flush(TimePoint now);

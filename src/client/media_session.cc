@@ -182,7 +182,7 @@ void MediaSession::stop_media() {
 }
 
 uint64_t MediaSession::send_packet(TimePoint now, uint8_t track_id, ByteView payload,
-                                   PacketFlags flags) {
+                                   PacketFlags flags, Duration held_time) {
   if (handover_.is_active() && try_defer_packet(now, track_id, payload, flags)) return 0;
   if (!router_.has_only_local_peers()) {
     attachments_.handle_outgoing_packet(now);
@@ -192,7 +192,7 @@ uint64_t MediaSession::send_packet(TimePoint now, uint8_t track_id, ByteView pay
     sender_.activate_track(now, track_id);
     update_state(now);
   }
-  return sender_.send_packet(now, track_id, payload, flags);
+  return sender_.send_packet(now, track_id, payload, flags, held_time);
 }
 
 bool MediaSession::try_defer_packet(TimePoint now, uint8_t track_id, ByteView payload,

@@ -103,7 +103,8 @@ class MediaSession final : private TransportMember, private link::EndpointHandle
   void stop_media();
   // `track_id` is published and not muted. Returns the sequence number, or 0 for a packet that
   // waits for a handover.
-  uint64_t send_packet(TimePoint now, uint8_t track_id, ByteView payload, PacketFlags flags);
+  uint64_t send_packet(TimePoint now, uint8_t track_id, ByteView payload, PacketFlags flags,
+                       Duration held_time = {});
   ErrorCode request_keyframe(TimePoint now, MemberId sender, uint8_t track_id);
   void discard_queued_packets(TimePoint now);
   ErrorCode set_repair_timeout(MemberId sender, uint8_t track_id, Duration timeout);

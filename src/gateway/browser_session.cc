@@ -135,7 +135,8 @@ bool BrowserSession::handle_media(TimePoint now, const std::string& mid, size_t 
   const std::optional<uint8_t> track_id = tracks.find_track_id(mid, layer);
   if (!client_ || !track_id) return false;
   if (uplink_limiter_.admit_packet(now, tracks.is_video(*track_id), payload.size()))
-    return client_->member.send_media(now, *track_id, payload, flags);
+    return client_->member.send_media(now, *track_id, payload, flags,
+                                      client_->get_input_queue()->get_held_time(now));
   ++resources_.counters.rate_limit_drop_count;
   return false;
 }

@@ -42,8 +42,10 @@ void CallMember::dispatch_events() {
   }
 }
 
-bool CallMember::send_media(TimePoint now, uint8_t track_id, ByteView payload, PacketFlags flags) {
-  const bool is_accepted = core_.send(now, track_id, payload, flags).error == ErrorCode::kOk;
+bool CallMember::send_media(TimePoint now, uint8_t track_id, ByteView payload, PacketFlags flags,
+                            Duration held_time) {
+  const bool is_accepted =
+      core_.send(now, track_id, payload, flags, held_time).error == ErrorCode::kOk;
   if (const LocalTracks::Layer* layer = local_tracks_.find_layer(track_id);
       layer != nullptr && layer->is_microphone) {
     const std::optional<rtp::Packet> packet = rtp::parse_packet(payload);

@@ -53,8 +53,9 @@ class CallMember final : private Listener {
   void handle_packet(TimePoint now, const PacketView& view, const Payload& storage);
   void deliver_video(TimePoint now, const rtp::SourcePacket& packet, bool is_shed);
   void deliver_gap(const Gap& gap);
-  // Returns whether the track has accepted `payload`.
-  bool send_media(TimePoint now, uint8_t track_id, ByteView payload, PacketFlags flags);
+  // Returns whether the track has accepted `payload`. See ClientCore::send for `held_time`.
+  bool send_media(TimePoint now, uint8_t track_id, ByteView payload, PacketFlags flags,
+                  Duration held_time = {});
   // Throws SignalingError.
   void apply_state(TimePoint now, const StateRequest& state);
   // Tells the other browsers whether this one is still heard.

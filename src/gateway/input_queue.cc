@@ -33,6 +33,8 @@ constexpr Duration kShortRoundTimeout = 250ms;
 constexpr double kQueueingUtilization = 0.6;
 // Lets more video fit, and adds less than one audio packet.
 constexpr Duration kSheddingHoldDuration = 16ms;
+// With the wait for a round, it leaves a busy relay the time for one of its own.
+constexpr Duration kFrameHoldDuration = 3ms;
 
 }  // namespace
 
@@ -46,6 +48,11 @@ Duration HoldPolicy::get_duration() const {
   const double ratio = (utilization_ - kIdleUtilization) / (kBusyUtilization - kIdleUtilization);
   return std::min(from_seconds(std::clamp(ratio, 0.0, 1.0) * to_seconds(kMaxHoldDuration)),
                   kDelayBudget - margin_);
+}
+
+Duration HoldPolicy::get_frame_duration(TimePoint now) const {
+  return std::min(get_duration(),
+                  kFrameHoldDuration + std::max(get_round_interval(now), kShortRoundInterval));
 }
 
 TimePoint HoldPolicy::get_deadline(TimePoint arrival_time, Duration duration) const {
@@ -68,12 +75,18 @@ Duration HoldPolicy::get_round_interval(TimePoint now) const {
 
 void InputQueue::add_datagram(TimePoint arrival_time, const IceRoute& route, ByteView datagram) {
   if (datagrams_.get_count() == 0) {
-    deadline_ =
-        policy_.get_deadline(arrival_time, has_local_receivers_ ? policy_.get_duration() : 0ns);
+    first_arrival_time_ = arrival_time;
+    deadline_ = policy_.get_deadline(arrival_time, has_local_receivers_
+                                                       ? policy_.get_duration()
+                                                       : policy_.get_frame_duration(arrival_time));
     timer_.schedule_round(deadline_);
   }
   // A receiver's jitter buffer grows by the time that a repair takes.
-  if (rtp::starts_with_nack(datagram)) timer_.schedule_round(arrival_time);
+  if (rtp::starts_with_nack(datagram) ||
+      (!has_local_receivers_ &&
+       frame_predictor_.predict_next_arrival(arrival_time, datagram) >= deadline_)) {
+    timer_.schedule_round(arrival_time);
+  }
   datagrams_.add_datagram(arrival_time, route, datagram);
 }
 

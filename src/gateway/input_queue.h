@@ -3,6 +3,7 @@
 #include <functional>
 #include <vector>
 
+#include "gateway/frame_predictor.h"
 #include "gateway/host.h"
 #include "gateway/timer_queue.h"
 
@@ -60,6 +61,8 @@ class HoldPolicy {
   // A call's turn has come `lateness` after its deadline.
   void add_turn(Duration lateness);
   Duration get_duration() const;
+  // The same for the packets of an incomplete frame in a call without local receivers.
+  Duration get_frame_duration(TimePoint now) const;
   // Returns the end of a hold of at most `duration`. It is the start of a round, so that one wakeup
   // serves several calls.
   TimePoint get_deadline(TimePoint arrival_time, Duration duration) const;
@@ -89,18 +92,26 @@ class InputQueue {
         handle_datagrams_(std::move(handle_datagrams)),
         timer_(timers, [this](TimePoint now) { return handle_timeout(now); }) {}
 
-  // Packets for other gateways and SDK clients form batches at their relays instead.
+  // Packets for other gateways and SDK clients form batches at their relays instead. Without local
+  // receivers, only the packets of an incomplete frame wait (journal/frame-hold.md).
   void set_has_local_receivers(bool has_local_receivers) {
     has_local_receivers_ = has_local_receivers;
   }
   // The datagram waits at least for the next round.
   void add_datagram(TimePoint arrival_time, const IceRoute& route, ByteView datagram);
+  // Returns how long the oldest datagram has waited, which the relays deduct from their hold. It is
+  // 0 with local receivers, for which they assume the longest hold.
+  Duration get_held_time(TimePoint now) const {
+    return has_local_receivers_ || datagrams_.get_count() == 0 ? 0ns : now - first_arrival_time_;
+  }
 
  private:
   TimePoint handle_timeout(TimePoint now);
 
   HoldPolicy& policy_;
   TimePoint deadline_;
+  TimePoint first_arrival_time_;
+  FramePredictor frame_predictor_;
   bool has_local_receivers_ = false;
   const Handler handle_datagrams_;
   DatagramList datagrams_;

@@ -57,9 +57,9 @@ void Attachments::handle_record(TimePoint now, link::Session& session, uint8_t t
   Attachment& attachment = attachments_[session.get_tag()];
   if (type == wire::kGatewayCredentialRecord) return handle_gateway_credential(attachment, record);
   // Each handler returns false if `record` is malformed.
-  const uint8_t media_type =
-      attachment.sharing ? wire::kSharedMediaRecord : wire::kUplinkMediaRecord;
-  if ((type == media_type && handle_uplink_media(now, attachment, type, record)) ||
+  const bool is_media =
+      attachment.sharing ? wire::is_shared_media(type) : type == wire::kUplinkMediaRecord;
+  if ((is_media && handle_uplink_media(now, attachment, type, record)) ||
       (type == wire::kMemberListRecord && handle_member_list(now, session, record)) ||
       (type == wire::kDownlinkControlRecord && handle_downlink_control(now, attachment, record)) ||
       (type == wire::kDeniedSendersRecord && handle_denied_senders(attachment, record)) ||
@@ -77,7 +77,8 @@ bool Attachments::handle_uplink_media(TimePoint now, Attachment& attachment, uin
   if (!media) return false;
   wire::MediaHeader& header = media->header;
   header.call = attachment.hop.call;
-  if (attachment.sharing) header.held_time = get_gateway_held_time(attachment.members.size());
+  if (attachment.sharing)
+    header.held_time = std::max(header.held_time, get_gateway_held_time(attachment.members.size()));
   header.sender = attachment.sharing ? wire::resolve_alias(header.sender) : attachment.hop.member;
   // The record can overtake the list that adds its sender, or follow the one that removes it.
   Member* sender = attachment.find_member(header.sender);
@@ -267,7 +268,8 @@ void Attachments::send_status(TimePoint now, Attachment& attachment) const {
       {status_.is_draining, status_.is_isolated, session.get_peer_address(), status_.is_starting,
        load_percent_, attachment.move_to, status_.is_busy, telemetry_.is_enabled(),
        attachment.sharing ? attachment.sharing->displaced_members
-                          : std::vector<wire::DisplacedMember>()});
+                          : std::vector<wire::DisplacedMember>(),
+       /*accepts_held_media=*/true});
   session.send_record(now, wire::kAttachmentStatusRecord, {}, Payload(record),
                       {.reliability = link::Reliability::kLatestValue});
   attachment.sent_status = status_;

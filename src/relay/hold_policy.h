@@ -8,7 +8,7 @@ namespace listcast::relay {
 inline constexpr Duration kGatewayRoundTime = 1ms;
 
 // Returns how long a sender's gateway with `member_count` members of the call may have held a
-// packet. It holds packets only for its own receivers (journal/gateway-input-hold.md).
+// packet that states no longer time (journal/gateway-input-hold.md, journal/frame-hold.md).
 inline Duration get_gateway_held_time(size_t member_count) {
   return kGatewayRoundTime + (member_count > 1 ? 6ms : 0ms);
 }

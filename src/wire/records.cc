@@ -17,9 +17,14 @@ constexpr uint8_t kIsolatedFlag = 0x02;
 constexpr uint8_t kStartingFlag = 0x04;
 constexpr uint8_t kBusyFlag = 0x08;
 constexpr uint8_t kLossReportFlag = 0x10;
+constexpr uint8_t kHeldMediaFlag = 0x20;
 constexpr Duration kHeldTimeUnit = 100us;
 constexpr double kLoadScale = UINT16_MAX;
 static_assert(sizeof(Receiver) == 8, "a list entry is copied to the wire as it is");
+
+bool has_held_time(uint8_t record_type) {
+  return record_type == kTransitMediaRecord || record_type == kHeldMediaRecord;
+}
 
 bool read_receivers(ByteReader& reader, ReceiverList& receivers) {
   const auto count = reader.read<uint8_t>();
@@ -72,6 +77,8 @@ ByteView encode_media_header(uint8_t record_type, const MediaHeader& header,
     writer.write(header.call);
     writer.write(header.hop_limit);
     writer.write(header.weight);
+  }
+  if (has_held_time(record_type)) {
     writer.write<uint8_t>(
         std::min<int64_t>((header.held_time + kHeldTimeUnit - 1ns) / kHeldTimeUnit, 255));
   }
@@ -84,7 +91,7 @@ ByteView encode_media_header(uint8_t record_type, const MediaHeader& header,
 
 std::optional<MediaRecord> parse_media_record(uint8_t record_type, ByteView record) {
   if ((record_type < kUplinkMediaRecord || record_type > kDownlinkMediaRecord) &&
-      record_type != kSharedMediaRecord) {
+      !is_shared_media(record_type)) {
     return std::nullopt;
   }
   ByteReader reader(record);
@@ -104,8 +111,8 @@ std::optional<MediaRecord> parse_media_record(uint8_t record_type, ByteView reco
     header.call = reader.read<CallId>();
     header.hop_limit = reader.read<uint8_t>();
     header.weight = std::min(reader.read<uint8_t>(), kMaxWeight);
-    header.held_time = reader.read<uint8_t>() * kHeldTimeUnit;
   }
+  if (has_held_time(record_type)) header.held_time = reader.read<uint8_t>() * kHeldTimeUnit;
   const bool has_valid_list =
       record_type == kDownlinkMediaRecord || read_receivers(reader, header.receivers);
   result->payload = reader.read_remainder();
@@ -123,7 +130,8 @@ Bytes encode_attachment_status(const AttachmentStatus& status) {
   Bytes bytes = encode_values<uint8_t>(
       (status.is_draining ? kDrainingFlag : 0) | (status.is_isolated ? kIsolatedFlag : 0) |
           (status.is_starting ? kStartingFlag : 0) | (status.is_busy ? kBusyFlag : 0) |
-          (status.accepts_loss_reports ? kLossReportFlag : 0),
+          (status.accepts_loss_reports ? kLossReportFlag : 0) |
+          (status.accepts_held_media ? kHeldMediaFlag : 0),
       status.reflexive_address.ip, status.reflexive_address.port, status.load_percent,
       status.move_to);
   if (status.displaced_members.empty()) return bytes;
@@ -146,6 +154,7 @@ std::optional<AttachmentStatus> parse_attachment_status(ByteView record) {
                           reader.read<RelayId>(),
                           (flags & kBusyFlag) != 0,
                           (flags & kLossReportFlag) != 0};
+  status.accepts_held_media = (flags & kHeldMediaFlag) != 0;
   if (!reader.is_valid()) return std::nullopt;
   if (reader.get_remaining_size() >= sizeof(uint16_t) &&
       !read_list(reader, status.displaced_members)) {

@@ -28,6 +28,12 @@ inline constexpr uint8_t kDirectoryNoticeRecord = 26;    // Relay to client
 // Only on a shared session, which has neither uplink nor downlink media records.
 inline constexpr uint8_t kSharedMediaRecord = 20;  // Both directions
 inline constexpr uint8_t kMemberListRecord = 21;   // Gateway to relay
+// Gateway to relay: shared media with a held time. See AttachmentStatus::accepts_held_media.
+inline constexpr uint8_t kHeldMediaRecord = 27;
+
+constexpr bool is_shared_media(uint8_t record_type) {
+  return record_type == kSharedMediaRecord || record_type == kHeldMediaRecord;
+}
 
 inline constexpr size_t kMaxReceiverCount = kMaxCallSize - 1;
 // The opaque payload: 2,048 bytes of application data and the SDK's end-to-end header.
@@ -70,16 +76,16 @@ class ReceiverList {
   uint8_t size_ = 0;
 };
 
-// The union of the four media headers. Each record type carries only the fields marked for it.
+// The union of the media headers. Each record type carries only the fields marked for it.
 struct MediaHeader {
   MediaClass media_class = MediaClass::kControl;
   // A telemetry probe: it follows its track's path, and the egress relay consumes it.
   bool is_probe = false;
   TrackId track{};
-  MemberId sender{};       // Transit, downlink, shared
+  MemberId sender{};       // All but uplink
   CallId call{};           // Transit
   uint8_t hop_limit = 0;   // Transit: relay-to-relay hops left
-  Duration held_time{};    // Transit: how long earlier relays may have held the packet
+  Duration held_time{};    // Transit, held: how long earlier nodes may have held the packet
   ReceiverList receivers;  // All but downlink: at least one, and no member twice
   uint64_t sequence = 0;   // In the track, at most kMaxSequence
   bool is_keyframe = false;
@@ -112,8 +118,8 @@ struct MediaRecord {
 
 using MediaHeaderBuffer = std::array<uint8_t, kMaxMediaHeaderSize>;
 
-// A media record is its header followed by the payload. `record_type` is one of the four media
-// record types. Returns the used part of `buffer`.
+// A media record is its header followed by the payload. `record_type` is one of the media record
+// types. Returns the used part of `buffer`.
 ByteView encode_media_header(uint8_t record_type, const MediaHeader& header,
                              MediaHeaderBuffer& buffer);
 // The result's payload points into `record`. Returns nothing for any other record type.
@@ -150,6 +156,8 @@ struct AttachmentStatus {
   bool accepts_loss_reports = false;
   // Only on a shared session. The next MemberList claims them again.
   std::vector<DisplacedMember> displaced_members;
+  // The relay takes kHeldMediaRecord. False up to release 0.6.0.
+  bool accepts_held_media = false;
 
   friend bool operator==(const AttachmentStatus&, const AttachmentStatus&) = default;
 };

@@ -17,7 +17,8 @@ namespace listcast::fuzz {
 namespace {
 
 constexpr uint8_t kMediaRecordTypes[] = {wire::kUplinkMediaRecord, wire::kTransitMediaRecord,
-                                         wire::kDownlinkMediaRecord, wire::kSharedMediaRecord};
+                                         wire::kDownlinkMediaRecord, wire::kSharedMediaRecord,
+                                         wire::kHeldMediaRecord};
 
 std::vector<Bytes> make_records() {
   wire::MediaHeader header{.sender = MemberId{1}, .hop_limit = 3};

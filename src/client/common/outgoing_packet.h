@@ -17,6 +17,8 @@ struct OutgoingPacket {
   // It has been sent before, or asks for such a packet, so each copy counts against the budget for
   // extra traffic.
   bool is_resent = false;
+  // See ClientCore::send.
+  Duration held_time{};
 };
 
 inline OutgoingPacket make_repair_packet(const Peer& peer, const RepairMessage& message) {

@@ -13,7 +13,8 @@ void send_media_record(TimePoint now, link::Session* session, uint8_t type, uint
                        const wire::MediaHeader& header, const Payload& payload, Charge charge,
                        TimePoint deadline = {}, bool activates_session = false) {
   if (session == nullptr) return;
-  if (session->is_shared()) type = encoding = wire::kSharedMediaRecord;
+  if (session->is_shared())
+    type = encoding = header.held_time > 0ns ? wire::kHeldMediaRecord : wire::kSharedMediaRecord;
   wire::MediaHeaderBuffer buffer;
   session->send_record(
       now, type, wire::encode_media_header(encoding, header, buffer), payload,
@@ -143,6 +144,12 @@ link::Session* Router::find_session(const Ingress& ingress) const {
   return session != nullptr ? &member_.select_session(*session) : nullptr;
 }
 
+bool Router::accepts_held_media(const Ingress& ingress) const {
+  const RelayPath* path = attachments_.find_path(ingress.relay);
+  const wire::AttachmentStatus* status = path != nullptr ? path->find_status() : nullptr;
+  return status != nullptr && status->accepts_held_media;
+}
+
 RelayId Router::find_common_relay() const {
   const RelayPath& primary = attachments_.get_primary();
   if (primary.get_service() != Service::kIsolated) return kNoRelay;
@@ -212,6 +219,8 @@ void Router::send_remote_packet(TimePoint now, const OutgoingPacket& packet,
   };
   const auto send_with_list = [&](link::Session* session, uint8_t type, PeerMask receivers,
                                   const Ingress& ingress, bool is_duplicate = false) {
+    header.held_time =
+        packet.held_time > 0ns && accepts_held_media(ingress) ? packet.held_time : 0ns;
     header.receivers.clear();
     for_each_slot(receivers,
                   [&](size_t slot) { header.receivers.push_back(ingress.list_entries[slot]); });

@@ -69,6 +69,7 @@ class Router {
   bool is_suspected(TimePoint now, RelayId relay) const;
   RelayId find_common_relay() const;
   link::Session* find_session(const Ingress& ingress) const;
+  bool accepts_held_media(const Ingress& ingress) const;
   void send_remote_packet(TimePoint now, const OutgoingPacket& packet,
                           wire::MediaHeader& header) const;
   Branches split_receivers(const OutgoingPacket& packet) const;

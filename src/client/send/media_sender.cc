@@ -189,7 +189,7 @@ void MediaSender::remove_receiver(size_t slot) {
 }
 
 uint64_t MediaSender::send_packet(TimePoint now, uint8_t track_id, ByteView payload,
-                                  PacketFlags flags) {
+                                  PacketFlags flags, Duration held_time) {
   Track& track = tracks_[track_id];
   const bool is_video = is_video_track(track_id);
   const bool starts_frame = !track.is_frame_open || (flags.is_keyframe && !track.is_keyframe);
@@ -246,7 +246,9 @@ uint64_t MediaSender::send_packet(TimePoint now, uint8_t track_id, ByteView payl
                               track.listed,
                               Payload(encode_header(track, header, buffer), payload),
                               header.sequence,
-                              flags};
+                              flags,
+                              /*is_resent=*/false,
+                              held_time};
   router_.send_packet(now, packet);
   // A local member misses nothing, and has no path to probe.
   if ((track.listed & ~router_.get_local_peers()) == 0) return header.sequence;

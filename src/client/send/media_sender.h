@@ -125,7 +125,8 @@ class MediaSender {
   void resume_immediately(PeerMask peers);
   void remove_receiver(size_t slot);
 
-  uint64_t send_packet(TimePoint now, uint8_t track_id, ByteView payload, PacketFlags flags);
+  uint64_t send_packet(TimePoint now, uint8_t track_id, ByteView payload, PacketFlags flags,
+                       Duration held_time = {});
   // Sends what the application submitted before the first path existed.
   void handle_first_path(TimePoint now);
   // Resends the packets of `kind` that were first sent at `since` or later.

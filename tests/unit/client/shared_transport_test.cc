@@ -78,6 +78,35 @@ TEST_P(SharedTransportTest, RelaySendsOneCopyForAllMembersOfAPort) {
   EXPECT_LE(get_endpoint(primary).get_session_count(), 2);
 }
 
+TEST_P(SharedTransportTest, RelaysDeductTheTimeThatTheSendersGatewayHasHeldAPacket) {
+  Participant& sender = *add_gateway(0, 1)[0];
+  Participant& receiver = *add_gateway(1, 1)[0];
+  join_all();
+  const uint8_t track_id = sender.core.publish_track(now(), {TrackKind::kAudio, "opus"}).track_id;
+  run_for(2s);
+  // The median excludes the packets that leave early with feedback.
+  const auto measure_delay = [&](Duration held_time) {
+    std::vector<Duration> delays;
+    for (int index = 0; index < 21; ++index) {
+      Bytes payload(100);
+      ByteWriter(payload).write(now());
+      sender.send_times[track_id].push_back(now());
+      sender.core.send(now(), track_id, payload, {}, held_time);
+      run_for(20ms);
+    }
+    run_for(200ms);
+    for (const auto& delivery : receiver.get_flow(sender, track_id).deliveries)
+      delays.push_back(delivery.receive_time - delivery.send_time);
+    std::sort(delays.end() - 21, delays.end());
+    return std::chrono::round<std::chrono::microseconds>(delays.end()[-11]);
+  };
+  const Duration delay = measure_delay(0ms);
+  // The relays assume one round of the gateway in any case.
+  EXPECT_EQ(measure_delay(500us), delay);
+  EXPECT_EQ(measure_delay(4ms), delay - 3ms);
+  EXPECT_EQ(measure_delay(1s), delay - 6ms);
+}
+
 TEST_P(SharedTransportTest, LaterMemberNeedsNoHandshake) {
   Participant& owner = *add_gateway(0, 1)[0];
   add_participant(1);

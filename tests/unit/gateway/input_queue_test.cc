@@ -50,6 +50,57 @@ TEST_F(InputQueueTest, CallWithoutLocalReceiversIsNotHeld) {
   EXPECT_EQ(run_round(10ms), 1);
 }
 
+class FrameHoldTest : public InputQueueTest {
+ protected:
+  FrameHoldTest() { queue_.set_has_local_receivers(false); }
+
+  void add_video(Duration time, bool is_end_of_frame = false) {
+    Bytes packet(1200, 0x80);
+    packet[1] = is_end_of_frame ? 0x80 | 96 : 96;
+    queue_.add_datagram(TimePoint(time), {}, packet);
+  }
+};
+
+TEST_F(FrameHoldTest, PacketsWaitForTheEndOfTheirFrame) {
+  add_video(10ms);
+  add_video(11ms);
+  EXPECT_EQ(run_round(11ms), 0);
+  add_video(12ms, /*is_end_of_frame=*/true);
+  EXPECT_EQ(queue_.get_held_time(TimePoint(12'500us)), 2500us);
+  EXPECT_EQ(run_round(12'500us), 3);
+  EXPECT_EQ(queue_.get_held_time(TimePoint(13ms)), 0ns);
+}
+
+TEST_F(FrameHoldTest, AudioEndsTheHold) {
+  add_video(10ms);
+  queue_.add_datagram(TimePoint(11ms), {}, kMedia);
+  EXPECT_EQ(run_round(11ms), 2);
+}
+
+TEST_F(FrameHoldTest, IncompleteFrameWaitsAtMostFourMilliseconds) {
+  add_video(10ms);
+  EXPECT_EQ(run_round(13ms), 0);
+  EXPECT_EQ(run_round(14ms), 1);
+}
+
+TEST_F(FrameHoldTest, PacketWaitsOnlyIfTheNextIsExpectedInTime) {
+  add_video(10ms);
+  add_video(12'500us);
+  EXPECT_EQ(run_round(12'500us), 2);
+  add_video(18ms);
+  EXPECT_EQ(run_round(18ms), 1);
+  add_video(24ms, /*is_end_of_frame=*/true);
+  EXPECT_EQ(run_round(24ms), 1);
+  add_video(40ms);
+  EXPECT_EQ(run_round(40ms), 1);
+}
+
+TEST_F(FrameHoldTest, IdleThreadHoldsNoFrame) {
+  policy_.set_load({.recent_utilization = {.total = 0.02}}, false);
+  add_video(10'300us);
+  EXPECT_EQ(run_round(10'300us), 1);
+}
+
 TEST_F(InputQueueTest, DatagramJoinsAPendingTurnButStartsNoneWithinARound) {
   queue_.add_datagram(TimePoint(10ms), {}, kMedia);
   timers_.start_round(TimePoint(16ms));

@@ -63,6 +63,7 @@ TEST(MediaRecordTest, HeaderSizesMatchTheProtocolDocument) {
   EXPECT_EQ(encode_record(kTransitMediaRecord, header, 0).size(), 140);
   EXPECT_EQ(encode_record(kDownlinkMediaRecord, header, 0).size(), 8);
   EXPECT_EQ(encode_record(kSharedMediaRecord, header, 0).size(), 129);
+  EXPECT_EQ(encode_record(kHeldMediaRecord, header, 0).size(), 130);
   header.sequence = kMaxSequence;
   header.dropped_count = 2;
   EXPECT_EQ(encode_record(kTransitMediaRecord, header, 0).size(), kMaxMediaHeaderSize);
@@ -95,7 +96,7 @@ TEST(MediaRecordTest, RejectsInvalidRecords) {
 
 TEST(ControlRecordTest, RoundTrips) {
   const SocketAddress address = SocketAddress::parse("[2001:db8::1]:9").value();
-  const AttachmentStatus status{false, true, address, true, 42, RelayId{7}, true, true};
+  const AttachmentStatus status{false, true, address, true, 42, RelayId{7}, true, true, {}, true};
   EXPECT_EQ(parse_attachment_status(encode_attachment_status(status)), status);
   DeniedSenders denied{std::vector(kMaxDeniedSenderCount, MemberId{70000})};
   EXPECT_EQ(parse_denied_senders(encode_denied_senders(denied)).value().members, denied.members);
