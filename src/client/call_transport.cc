@@ -126,6 +126,18 @@ TimePoint CallTransport::get_next_deadline() const {
   return std::min(endpoint_.get_next_deadline(), attachments_.get_send_deadline());
 }
 
+void CallTransport::add_to_working_set(WorkingSet& set, bool carries_media) const {
+  endpoint_.add_timers_to_working_set(set);
+  attachments_.add_send_deadline_to_working_set(set);
+  const link::Session* session = attachments_.get_primary_session();
+  if (!carries_media || session == nullptr) return;
+  set.add_members(*this, rate_controller_);
+  set.add_members(call_, now_);
+  set.add_elements(members_);
+  set.add_object(attachments_.get_primary());
+  session->add_to_working_set(set);
+}
+
 void CallTransport::add_to_idle_working_sets(WorkingSet& common_set, WorkingSet& relay_set) const {
   common_set.add_members(topology_, rate_controller_);
   common_set.add_members(call_, now_);

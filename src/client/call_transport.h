@@ -82,6 +82,8 @@ class CallTransport final : private link::EndpointHandler {
   // Sends what the members have queued. Their own timers run the attachments' updates.
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const;
+  // Without `carries_media`, it adds only what get_next_deadline reads.
+  void add_to_working_set(WorkingSet& set, bool carries_media) const;
   // See ClientCore::add_to_idle_working_sets.
   void add_to_idle_working_sets(WorkingSet& common_set, WorkingSet& relay_set) const;
   // Of the latest call that has passed one.

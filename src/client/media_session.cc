@@ -293,10 +293,9 @@ void MediaSession::add_members_to_working_set(WorkingSet& set) const {
 
 void MediaSession::add_to_working_set(WorkingSet& set) const {
   add_members_to_working_set(set);
-  sender_.add_to_working_set(set);
-  if (router_.has_only_local_peers()) return;
-  set.add_object(*transport_);
-  if (const link::Session* session = attachments_.get_primary_session()) set.add_object(*session);
+  set.add_for_direction(WorkingSet::Direction::kUplink, [&] { sender_.add_to_working_set(set); });
+  if (member_ && transport_->get_members().front() == this)
+    transport_->add_to_working_set(set, /*carries_media=*/!router_.has_only_local_peers());
 }
 
 void MediaSession::add_to_idle_working_sets(WorkingSet& common_set, WorkingSet& relay_set) const {

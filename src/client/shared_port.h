@@ -9,6 +9,7 @@
 #include "base/ids.h"
 #include "base/random.h"
 #include "base/time.h"
+#include "base/working_set.h"
 
 namespace listcast::link {
 class CloseRepeater;
@@ -53,6 +54,11 @@ class SharedPort {
   void set_send_drop_log(link::SendDropLog& log) { send_drop_log_ = &log; }
   void visit_relay_sessions(
       const std::function<void(CallId, RelayId, const link::Session&)>& visitor) const;
+
+  void add_to_working_set(WorkingSet& set) const {
+    set.add_object(*this);
+    set.add_elements(transports_);
+  }
 
   // The rest is for ClientCore.
   void add_client(Client& client) { clients_.push_back(&client); }

@@ -30,6 +30,10 @@ void Aead::prefetch_key() const {
   prefetch_memory(backend_.get(), kIpsecMbBackendSize);
 }
 
+void Aead::add_to_working_set(WorkingSet& set) const {
+  set.add_memory(backend_.get(), kIpsecMbBackendSize);
+}
+
 void Aead::seal(uint64_t nonce, ByteView associated_data, MutableBytes message) const {
   AeadBackend::Nonce bytes;
   encode_nonce(nonce, bytes);

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "base/bytes.h"
+#include "base/working_set.h"
 
 namespace listcast::crypto {
 
@@ -35,6 +36,7 @@ class Aead {
 
   // Starts loading the key schedule, which is out of the cache when there are many keys.
   void prefetch_key() const;
+  void add_to_working_set(WorkingSet& set) const;
 
  private:
   std::unique_ptr<AeadBackend> backend_;

@@ -44,19 +44,20 @@ void LocalCall::run_port(TimePoint now, Function function) {
     client->timer_.advance_deadline(now, client->core.get_next_deadline());
 }
 
-void LocalCall::prefetch_clients() const {
+void LocalCall::prefetch_clients(WorkingSet::Direction direction) const {
   for (const MemberClient* client : clients_) prefetch_object(client->working_set_);
-  for (const MemberClient* client : clients_) client->working_set_.prefetch();
+  for (const MemberClient* client : clients_) client->working_set_.prefetch(direction);
 }
 
 void LocalCall::handle_input(TimePoint now, const DatagramList& datagrams) const {
-  prefetch_clients();
+  prefetch_clients(clients_.size() > 1 ? WorkingSet::Direction::kBoth
+                                       : WorkingSet::Direction::kUplink);
   datagrams.visit_datagrams(
       std::bind_front(&IceServer::handle_held_datagram, &resources_.ice, now));
 }
 
 void LocalCall::handle_batches(TimePoint now, std::span<const ReceivedBatch> batches) {
-  prefetch_clients();
+  prefetch_clients(WorkingSet::Direction::kDownlink);
   run_port(now, [&] {
     for (const ReceivedBatch& batch : batches) {
       resources_.video.note_read_delay(batch.read_delay);
@@ -141,6 +142,10 @@ WorkingSet& MemberClient::reset_working_set() {
   working_set_.clear();
   working_set_.add_members(*this, member);
   member.add_to_working_set(working_set_);
+  if (call_->clients_.front() == this) {
+    working_set_.add_object(*call_);
+    call_->shared_port_->add_to_working_set(working_set_);
+  }
   return working_set_;
 }
 

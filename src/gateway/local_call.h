@@ -35,7 +35,7 @@ class LocalCall {
  private:
   friend class MemberClient;
 
-  void prefetch_clients() const;
+  void prefetch_clients(WorkingSet::Direction direction) const;
   void handle_input(TimePoint now, const DatagramList& datagrams) const;
   void handle_batches(TimePoint now, std::span<const ReceivedBatch> batches);
   TimePoint handle_timeout(TimePoint now);

@@ -30,6 +30,7 @@ class DatagramCipher {
   [[nodiscard]] bool open_datagram(uint64_t counter, MutableBytes datagram);
 
   void prefetch_key() const { current_.aead.prefetch_key(); }
+  void add_to_working_set(WorkingSet& set) const { current_.aead.add_to_working_set(set); }
 
  private:
   struct Generation {

@@ -200,6 +200,10 @@ class Endpoint {
   TimePoint get_next_deadline() const { return timers_.get_earliest_deadline(); }
   // Adds the timers, and what the initiated sessions use while they are idle, apart from keys.
   void add_to_working_set(WorkingSet& set) const;
+  void add_timers_to_working_set(WorkingSet& set) const {
+    set.add_object(timers_);
+    timers_.add_to_working_set(set);
+  }
 
   // Paces all sessions without a rate of their own together, like Session::set_pacing_rate. They
   // take turns.

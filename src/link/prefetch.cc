@@ -30,6 +30,16 @@ void Session::prefetch_for_flush(TimePoint now) const {
   if (log_deadline_ != kNever) log_reader_.prefetch_unsent_records(now);
 }
 
+void Session::add_to_working_set(WorkingSet& set) const {
+  set.add_members(endpoint_, acceptance_);
+  if (!epoch_) return;
+  set.add_object(*epoch_);
+  set.add_for_direction(WorkingSet::Direction::kUplink,
+                        [&] { epoch_->send.cipher.add_to_working_set(set); });
+  set.add_for_direction(WorkingSet::Direction::kDownlink,
+                        [&] { epoch_->receive_cipher.add_to_working_set(set); });
+}
+
 void Endpoint::add_to_working_set(WorkingSet& set) const {
   timers_.add_to_working_set(set);
   for (const Session* session : initiated_sessions_) {

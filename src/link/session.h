@@ -43,6 +43,8 @@ class Session {
 
   // Starts loading what send_record uses into the cache.
   void prefetch_for_enqueue() const;
+  // For a client's session, which sends on the uplink.
+  void add_to_working_set(WorkingSet& set) const;
 
   // For `duration`, sets the rate of this session's pacer, which may be the endpoint's, to
   // `bits_per_second`, and fills what records leave of it with padding. Sessions that share the

@@ -489,15 +489,19 @@ void PeerConnection::add_to_working_set(WorkingSet& set) const {
   set.add_object(report_time_);
   transport_.add_to_working_set(set);
   downlink_.add_to_working_set(set);
-  arrivals_.add_to_working_set(set);
-  set.add_elements(stream_names_);
-  for (const auto& [mid, receiver] : receivers_) {
-    set.add_object(receiver);
-    set.add_elements(receiver.section.formats);
-    for (const ReceiveStream& stream : receiver.layers) set.add_object(stream);
-  }
-  set.add_elements(confirmed_streams_);
-  for (const auto& [source, stream] : confirmed_streams_) stream->add_to_working_set(set);
+  set.add_for_direction(WorkingSet::Direction::kUplink, [&] {
+    arrivals_.add_to_working_set(set);
+    set.add_elements(stream_names_);
+    for (const auto& [mid, receiver] : receivers_) {
+      set.add_object(receiver);
+      set.add_elements(receiver.section.formats);
+      for (const ReceiveStream& stream : receiver.layers) set.add_object(stream);
+    }
+  });
+  set.add_for_direction(WorkingSet::Direction::kDownlink, [&] {
+    set.add_elements(confirmed_streams_);
+    for (const auto& [source, stream] : confirmed_streams_) stream->add_to_working_set(set);
+  });
 }
 
 bool PeerConnection::has_idle_requests_left(uint32_t member_id) const {

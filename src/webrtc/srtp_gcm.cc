@@ -124,10 +124,14 @@ class GcmBackend final : public SrtpBackend {
 
   void add_to_working_set(WorkingSet& set) const override {
     set.add_object(*this);
-    set.add_elements(outbound_windows_);
-    set.add_elements(inbound_windows_);
-    outbound_rtp_key_.add_to_working_set(set);
-    inbound_rtp_key_.add_to_working_set(set);
+    set.add_for_direction(WorkingSet::Direction::kUplink, [&] {
+      set.add_elements(inbound_windows_);
+      inbound_rtp_key_.add_to_working_set(set);
+    });
+    set.add_for_direction(WorkingSet::Direction::kDownlink, [&] {
+      set.add_elements(outbound_windows_);
+      outbound_rtp_key_.add_to_working_set(set);
+    });
   }
 
   void remove_outbound_stream(uint32_t ssrc) override { outbound_windows_.erase(ssrc); }

@@ -92,6 +92,10 @@ class AttachmentSet {
   TimePoint get_send_deadline() const {
     return std::min(keepalives_.get_next_deadline(), registry_.get_next_deadline());
   }
+  void add_send_deadline_to_working_set(WorkingSet& set) const {
+    set.add_object(keepalives_);
+    set.add_object(registry_);
+  }
 
   // Whether `session` is the primary's, or its relay last saw this client at the same address.
   bool has_reported_address(const link::Session& session) const;
