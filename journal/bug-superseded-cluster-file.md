@@ -34,7 +34,7 @@ reload and a submission share. In doubt, a node runs the stored file, logs its o
 ## Tests
 
 `copied_file_test.cc` and `test_cluster_file.py` have a test for each, which fails without the fix. The seeded test required every accepted copy to be stored, also by a node that skips
-the base. That is B5: such a node cannot tell an edit from another operator's change. It now has to store the edits or report the refusal.
+the base. That is B5: such a node cannot tell an edit from another operator's change. It was loosened to accept a reported refusal, until [the base could be restored](bug-copy-without-its-base.md).
 
 ## Cost
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/config_error.h"
+#include "cluster/config_history.h"
 #include "cluster/directory_step.h"
 #include "cluster/find_node.h"
 #include "cluster/merge.h"
@@ -125,8 +126,9 @@ Selection merge_files(const NodeFiles& files, const ClusterConfig& base,
   return selection;
 }
 
-// Returns the base of the installed file, if the stored one has only gained nodes since.
+// Returns the base of the installed file, if it is recent or the stored one has only gained nodes.
 std::optional<ClusterConfig> reconstruct_base(const NodeFiles& files) {
+  if (auto config = find_earlier_config(*files.followed, files.installed->base)) return config;
   const ClusterConfig& installed = files.installed->config;
   const ClusterConfig& known = files.merge_base->config;
   ClusterConfig base = files.followed->config;

@@ -1,5 +1,6 @@
 #include "cluster/versioned_config.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
@@ -14,6 +15,7 @@ namespace {
 
 constexpr std::string_view kBaseLabel = "listcast-base:";
 constexpr std::string_view kMergedLabel = "listcast-merged:";
+constexpr std::string_view kUndoLabel = "listcast-undo:";
 constexpr std::filesystem::perms kFileMode{0644};
 
 std::vector<std::string> split_lines(std::string_view text) {
@@ -32,6 +34,18 @@ std::optional<ConfigVersion> parse_version_line(const std::string& line, std::st
   return ConfigVersion{revision, words[3]};
 }
 
+// Its last word is "SECTION_INDEX:TEXT", with the text in base64.
+std::optional<UndoRecord> parse_undo_line(const std::string& line) {
+  const std::optional<ConfigVersion> fields = parse_version_line(line, kUndoLabel);
+  if (!fields) return std::nullopt;
+  const std::pair<std::string, std::string> words = absl::StrSplit(fields->digest, ':');
+  UndoRecord record{fields->revision};
+  if (!absl::SimpleAtoi(words.first, &record.section_index) ||
+      !absl::Base64Unescape(words.second, &record.text))
+    return std::nullopt;
+  return record;
+}
+
 std::string format_version_line(const ConfigVersion& version, std::string_view label) {
   return version.digest.empty()
              ? ""
@@ -43,7 +57,7 @@ std::string replace_version(std::string_view text, const VersionedConfig& file) 
   std::vector<std::string> lines = split_lines(text);
   std::erase_if(lines, [](const std::string& line) {
     return line.starts_with("revision =") || parse_version_line(line, kBaseLabel) ||
-           parse_version_line(line, kMergedLabel);
+           parse_version_line(line, kMergedLabel) || parse_undo_line(line);
   });
   const auto name = std::ranges::find_if(
       lines, [](const std::string& line) { return line.starts_with("name ="); });
@@ -83,6 +97,7 @@ VersionedConfig parse_versioned_config(std::string_view text, std::string_view s
     if (const auto version = parse_version_line(line, kBaseLabel)) file.base = *version;
     if (const auto version = parse_version_line(line, kMergedLabel))
       file.merged_files.push_back(*version);
+    if (const auto record = parse_undo_line(line)) file.undo_records.push_back(*record);
   }
   return file;
 }
@@ -91,6 +106,10 @@ std::string format_versioned_config(const VersionedConfig& file) {
   std::string history = format_version_line(file.base, kBaseLabel);
   for (const ConfigVersion& version : file.merged_files)
     history += format_version_line(version, kMergedLabel);
+  for (const auto& [revision, section_index, section] : file.undo_records) {
+    history += fmt::format("# {} {} {}:{}\n", kUndoLabel, revision, section_index,
+                           absl::Base64Escape(section));
+  }
   std::string text = format_cluster_config(file.config);
   return text.insert(text.find('\n') + 1, history);
 }

@@ -19,6 +19,17 @@ struct ConfigVersion {
 
 ConfigVersion compute_version(const ClusterConfig& config);
 
+// One step back in the history of a stored file. A section is a paragraph of its formatted text.
+struct UndoRecord {
+  // The records with this revision lead back to it, the last one first.
+  uint32_t revision = 0;
+  uint32_t section_index = 0;
+  // The section to insert. If it is empty, the one at `section_index` is removed.
+  std::string text;
+
+  bool operator==(const UndoRecord&) const = default;
+};
+
 struct VersionedConfig {
   ClusterConfig config;
   // The stored or generated file that this one is, or was edited from. If the text names none, it
@@ -26,6 +37,8 @@ struct VersionedConfig {
   ConfigVersion base;
   // Of a stored file: the latest edited files that the directory has merged, the oldest first.
   std::vector<ConfigVersion> merged_files;
+  // Of a stored file, the oldest first. See config_history.h.
+  std::vector<UndoRecord> undo_records;
 
   bool is_edited() const { return base.digest != compute_version(config).digest; }
   bool operator==(const VersionedConfig&) const = default;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "admin/visit_concurrently.h"
+#include "cluster/config_history.h"
 #include "cluster/directory_step.h"
 #include "cluster/find_node.h"
 #include "cluster/key_roles.h"
@@ -155,8 +156,10 @@ std::vector<ChangeOutcome> apply_changes(std::vector<ConfigChange> changes,
   // Compression is slow, so the size of each change is checked only near the limit.
   const StoredState base = state;
   std::vector<ChangeOutcome> outcomes = apply_each_change(changes, context, false, state);
-  if (compute_size_ratio(state, context) <= kMaxGatewayShare) return outcomes;
-  return apply_each_change(changes, context, true, state = base);
+  if (compute_size_ratio(state, context) > kMaxGatewayShare)
+    outcomes = apply_each_change(changes, context, true, state = base);
+  cluster::record_revision(base.file.config, state.file);
+  return outcomes;
 }
 
 }  // namespace listcast::fleet

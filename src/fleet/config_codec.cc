@@ -60,7 +60,8 @@ cluster::VersionedConfig decompress_config(std::string_view bytes) {
   }
   cluster::VersionedConfig file =
       cluster::parse_versioned_config(as_text({text.get(), size}), "the received cluster file");
-  return cluster::make_base_config(std::move(file.config), std::move(file.merged_files));
+  file.base = cluster::compute_version(file.config);
+  return file;
 }
 
 std::string hash_bytes(std::string_view bytes) {

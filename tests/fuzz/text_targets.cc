@@ -6,6 +6,7 @@
 
 #include "auth/token.h"
 #include "cluster/cluster_file.h"
+#include "cluster/config_history.h"
 #include "cluster/generate.h"
 #include "cluster/hosts_file.h"
 #include "cluster/keys_file.h"
@@ -53,6 +54,21 @@ void check_round_trip(ByteView input, Parse parse, Format format) {
 
 void parse_cluster_file(ByteView input) {
   check_round_trip(input, cluster::parse_cluster_config, cluster::format_cluster_config);
+}
+
+void undo_stored_file(ByteView input) {
+  const auto file = parse_or_refuse<cluster::ConfigError>(
+      [&] { return cluster::parse_versioned_config(as_text(input), "input"); });
+  const auto base = file ? cluster::find_earlier_config(*file, file->base) : std::nullopt;
+  check_property(!base || cluster::compute_version(*base) == file->base, "the base has its digest");
+}
+
+std::string make_stored_file() {
+  cluster::VersionedConfig file = cluster::make_base_config(generate_cluster(kHostsFile).config);
+  const cluster::ClusterConfig previous = file.config;
+  ++file.config.relays.front().weight;
+  cluster::record_revision(previous, file);
+  return cluster::format_versioned_config(file);
 }
 
 void parse_keys_file(ByteView input) {
@@ -133,6 +149,7 @@ bool register_text_target(const std::string& name, void (*run_input)(ByteView),
     register_text_target(
         "cluster_file", parse_cluster_file,
         [] { return cluster::format_cluster_config(generate_cluster(kHostsFile).config); }),
+    register_text_target("stored_cluster_file", undo_stored_file, make_stored_file),
     register_text_target(
         "keys_file", parse_keys_file,
         [] { return cluster::format_cluster_keys(generate_cluster(kHostsFile).keys); }),

@@ -2,8 +2,10 @@
 #include <gmock/gmock.h>
 
 #include "cluster/config_error.h"
+#include "cluster/config_history.h"
 #include "cluster/config_source.h"
 #include "fleet/config_change.h"
+#include "fleet/config_codec.h"
 #include "io/temporary_directory.h"
 #include "tests/support/known_issue.h"
 #include "tests/unit/discovery/test_cluster.h"
@@ -119,7 +121,7 @@ class Fleet {
                                 generated_.keys, /*is_stored=*/true};
     const ChangeOutcome error = apply_changes({std::move(change)}, context, state_).front();
     EXPECT_FALSE(error) << error->what();
-    state_.file.base = cluster::compute_version(state_.file.config);
+    state_.file = decompress_config(compress_config(state_.file));
   }
 
   // Writes to a disk would take most of the time.
@@ -141,10 +143,6 @@ TEST(CopiedFileTest, AcceptedEditsAndRegistrationsAreAllStored) {
     const size_t relay_count = file.config.relays.size();
     size_t edit_count = 0;
     size_t accepted_edit_count = 0;
-    // Of the last copy that a node took with its base.
-    size_t required_edit_count = 0;
-    // The node that took the last copy.
-    size_t last_index = 0;
     const auto has_accepted_edits = [&](const ClusterConfig& config) {
       return std::all_of(config.relays.begin(), config.relays.begin() + accepted_edit_count,
                          [](const cluster::RelayNode& relay) { return relay.weight == 2; });
@@ -175,24 +173,12 @@ TEST(CopiedFileTest, AcceptedEditsAndRegistrationsAreAllStored) {
           if (!fleet.copy_file(index, file)) break;
           ++accepted_count;
           accepted_edit_count = edit_count;
-          last_index = index;
-          if (const FilePointer followed = fleet.get_source(index).get_state().files.followed;
-              (followed ? followed->config.revision : 0) >= file.base.revision)
-            required_edit_count = edit_count;
           ASSERT_TRUE(has_accepted_edits(fleet.get_source(index).load_config()));
       }
     }
     for (size_t index = 0; index < Fleet::kNodeCount; ++index) fleet.submit_edits(index);
     const ClusterConfig& stored = fleet.get_stored_file().config;
-    if (!has_accepted_edits(stored)) {
-      // A node that skips the base of its copy cannot tell the edits from others' changes.
-      ASSERT_LT(required_edit_count, accepted_edit_count);
-      const auto followed = std::make_shared<VersionedConfig>(fleet.get_stored_file());
-      ASSERT_THAT(fleet.get_source(last_index).preview_config(followed).refusal,
-                  ::testing::HasSubstr("may lack changes"));
-      accepted_edit_count = required_edit_count;
-      ASSERT_TRUE(has_accepted_edits(stored));
-    }
+    ASSERT_TRUE(has_accepted_edits(stored));
     ASSERT_EQ(stored.relays.size(), relay_count + fleet.get_registration_count());
     for (size_t index = 0; index < Fleet::kNodeCount; ++index) {
       fleet.follow_directory(index);
@@ -223,6 +209,7 @@ VersionedConfig edit_weight(VersionedConfig file, size_t relay_index, uint32_t w
   file.config.relays[relay_index].weight = weight;
   file.config.revision += revision_step;
   file.merged_files.clear();
+  file.undo_records.clear();
   return file;
 }
 
@@ -279,8 +266,41 @@ TEST(CopiedFileTest, NodeThatSkippedTheBaseDoesNotMergeWithAnotherRevision) {
     fleet.store_file(edit_weight(fleet.get_stored_file(), 0, 2).config);
     const VersionedConfig file = edit_weight(fleet.get_stored_file(), 1, 2);
     fleet.store_file(edit_weight(fleet.get_stored_file(), 0, 1).config);
+    // As a directory node of release 0.6.0 stores it.
+    VersionedConfig stored = fleet.get_stored_file();
+    stored.undo_records.clear();
+    fleet.restore_file(stored);
     fleet.start_node(0, file);
     fleet.expect_refusal(0, "may lack changes");
+  }
+}
+
+TEST(CopiedFileTest, NodeThatSkippedTheBaseStoresOnlyTheEditsOfItsCopy) {
+  Fleet fleet;
+  fleet.follow_directory(0);
+  fleet.store_file(edit_weight(fleet.get_stored_file(), 0, 2).config);
+  ASSERT_TRUE(fleet.copy_file(0, edit_weight(fleet.get_stored_file(), 1, 2)));
+  fleet.store_file(edit_weight(fleet.get_stored_file(), 0, 1).config);
+  fleet.register_relay();
+  fleet.submit_edits(0);
+  EXPECT_EQ(fleet.get_stored_file().config.relays[0].weight, 1);
+  EXPECT_EQ(fleet.get_stored_file().config.relays[1].weight, 2);
+}
+
+TEST(CopiedFileTest, HistoryHasOnlyTheRecentRevisions) {
+  Fleet fleet;
+  std::vector<ClusterConfig> configs;
+  for (uint32_t step = 0; step < 60; ++step) {
+    configs.push_back(fleet.get_stored_file().config);
+    step % 3 == 0
+        ? fleet.register_relay()
+        : fleet.store_file(edit_weight(fleet.get_stored_file(), step % 4, step + 1).config);
+  }
+  for (size_t age = 1; age <= configs.size(); ++age) {
+    const ClusterConfig& config = configs[configs.size() - age];
+    const auto result =
+        cluster::find_earlier_config(fleet.get_stored_file(), cluster::compute_version(config));
+    EXPECT_TRUE(result ? *result == config && age < 40 : age > 15) << age;
   }
 }
 
