@@ -28,7 +28,8 @@ that never got them. The backend's messages and texts were lost on slow links, a
 | **Each fragment names the highest id that was given up** | One number per sender. The receiver refuses repetitions up to it, in a field that senders of 0.6.0 already read. |
 
 The number is in the receiver's record, which precedes the next message on the WebSocket. The page also keeps it and returns it with its confirmations, because it takes no record during a handover.
-A LiveKit client has it only in its token. A wrong confirmation there needs a recipient that was given up, a lost token, and a move of both ends before the sender has its result.
+At first a LiveKit client had it only in its token, which can be lost while the next message arrives. It now also gets the number in an empty packet before that message, under a sid of its own,
+and returns it in its `SyncState` (found by reading; `NextGatewayRefusesAMessageOfAGapWhoseTokenWasLost`). The SDK remembers it for 30 s.
 The price of one number is that a message before a gap can be unconfirmed although it arrived.
 
 A repetition names the highest member id at its first send. The page keeps that per message, and a LiveKit client's token for the last eight joins.

@@ -34,3 +34,15 @@ The end-to-end test is unchanged.
 
 A recipient that is connected but confirms nothing, such as a Python program that reads no events, stalls a LiveKit sender once for 15 s instead of 2 s. An acknowledgement has 2 more bytes.
 A recipient behind a gateway of 0.6.0 states no age, and counts as silent after 2 s without progress.
+
+## Two tests that a review found looser
+
+- `KeepsOneWindowPerSenderForAClientWithoutDataChannels` is back, with the same bound of 128 messages per sender. It failed: after its senders had given up, an endpoint could have 384. `DataInbox` now enforces it.
+- `NextGatewayReportsAMessageThatASilentRecipientMayLack` keeps its 2 s, where 0.6.0 had 300 ms. That is still open (`KnownIssueSilentRecipientStallsTheSenderForTwoSeconds`).
+  For 700 ms, a sender sees the same from a stopped recipient as from one whose downlink has that much delay. This test would need a SACK after 350 ms, and
+  `AcknowledgesNothingThatASlowRecipientLacks`, which is V7, forbids one until 600 ms. So the message would have to outlast its SACK. Neither way was built:
+
+| Where it could wait | What stands in the way |
+|---|---|
+| In a gap block, which the next gateway revokes | libwebrtc's source shows that a later gap block does revoke it. But the oldest chunk still times out, which leaves a window of one packet. A full-size chunk fills that, so neither new data nor the revoking chunk is sent. |
+| In the refreshed token | It is part of a URL, and 15 s of 30 small messages per second would take 45 kB. |

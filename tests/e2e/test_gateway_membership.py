@@ -19,6 +19,7 @@ from harness.local_cluster import TIMEOUT_SECONDS, Cluster, wait_until
 from harness.network_namespace import NetworkNamespace
 from harness.udp_proxy import parse_address
 from home_call import start_home_call
+from known_issue import check_correct_behavior, mark_known_issue
 from signaling_client import FIRST, SECOND, Connection, join_call
 from stepped_clock import SteppedClock
 
@@ -447,6 +448,31 @@ def test_no_text_follows_a_dropped_one_until_its_sender_has_read_the_receipt(
     last_version = json.loads(text)["roster_version"]
     ann.send_message("state", **state, roster_version=last_version)
     assert bob.read_texts() == ["next"]
+
+
+@mark_known_issue("only a roster_version proves that the sender has read a receipt")
+def test_no_text_follows_a_dropped_one_of_a_sender_without_roster_version(cluster: Cluster) -> None:
+    bob = join_call(cluster, "bob", SECOND)
+    bob_id = bob.read_message("joined")["member_id"]
+    ann = join_call(cluster, "ann")
+    ann_id = ann.read_message("joined")["member_id"]
+
+    def set_grant(is_granted: bool) -> None:
+        cluster.run_command("call", "update-member", "demo", "ann", f"--publish={is_granted}")
+        receipt = {"member_id": bob_id, "sequence": 0 if is_granted else None}
+        # Unlike recv, this answers no ping, so the gateway cannot know what Ann has read.
+        wait_until(lambda: receipt in json.loads(ann.socket.recv_frame().data).get("receipts", []))
+
+    ann.send_state(bob_id, "dropped")
+    set_grant(False)
+    bob.send_state(ann_id)
+    set_grant(True)
+    state = {"version": 2, "members": [{"member_id": bob_id}], "metadata": "after the text"}
+    ann.send_message(
+        "state", **state, messages=[{"sequence": 2, "text": "next", "recipients": [bob_id]}]
+    )
+    while "after the text" not in (text := bob.socket.recv()):
+        check_correct_behavior(json.loads(text)["type"] != "messages")
 
 
 def test_texts_for_a_member_that_was_hidden_do_not_count(cluster: Cluster) -> None:

@@ -9,6 +9,7 @@ from urllib.parse import urlsplit
 import listcast
 
 from harness.local_cluster import wait_until
+from known_issue import check_correct_behavior, mark_known_issue
 from livekit_clients import LiveKitMeeting
 from signaling_client import Connection
 
@@ -16,14 +17,14 @@ GATEWAYS = ("site-0-gateway-0", "site-0-gateway-1")
 SIGNALING_DELAY_S = 0.3
 
 
-def copy_stream(source, destination, delay_s):
+def copy_stream(source, destination, delay_message):
     with contextlib.suppress(OSError):
         while data := source.recv(1 << 18):
-            time.sleep(delay_s)
+            delay_message()
             destination.sendall(data)
 
 
-def start_delaying_proxy(meeting, gateway):
+def start_delaying_proxy(meeting, gateway, delay_message=lambda: time.sleep(SIGNALING_DELAY_S)):
     """Returns a URL on which the messages of `gateway` are delayed."""
     target = urlsplit(meeting.cluster.get_gateway_url(gateway))
     listener = meeting.enter_context(socket.create_server((target.hostname, 0)))
@@ -35,7 +36,7 @@ def start_delaying_proxy(meeting, gateway):
                 server = meeting.enter_context(
                     socket.create_connection((target.hostname, target.port))
                 )
-                for arguments in ((client, server, 0), (server, client, SIGNALING_DELAY_S)):
+                for arguments in ((client, server, lambda: None), (server, client, delay_message)):
                     threading.Thread(target=copy_stream, args=arguments, daemon=True).start()
 
     threading.Thread(target=accept_connections, daemon=True).start()
@@ -82,3 +83,36 @@ def test_first_messages_of_a_member_name_it(make_cluster, livekit_packages):
             assert client.run_script(script) == expected
         for sender in senders:
             sender.leave().wait()
+
+
+@mark_known_issue("the client learns of the sender's leave before it gets the message")
+def test_message_of_a_member_that_leaves_at_once_names_it(make_cluster, livekit_packages):
+    cluster = make_cluster(site_count=1, gateways_per_site=1)
+    cluster.start_all()
+    with LiveKitMeeting(cluster, "call", livekit_packages) as meeting:
+        is_open = threading.Event()
+        is_open.set()
+        client = meeting.start_node_client()
+        url = start_delaying_proxy(meeting, GATEWAYS[0], is_open.wait)
+        client.connect_room(url, meeting.create_livekit_token("ned"))
+        context = meeting.enter_context(listcast.Context(cluster.cluster_file))
+        sam, sue = (listcast.Client(context, meeting.create_token(name)) for name in ("sam", "sue"))
+        sam.join().wait()
+
+        def wait_for_delivery():
+            sam.send_data(b"x", recipients=["ned"])
+            assert sam.read_event(listcast.DataResult, timeout=20).unconfirmed_recipients == []
+
+        wait_for_delivery()
+        is_open.clear()
+        sue.join().wait()
+        sue.send_data(b"x", topic="farewell")
+        time.sleep(0.3)
+        sue.leave().wait()
+        wait_until(lambda: len(sam.get_roster().members) == 2)
+        time.sleep(0.5)
+        is_open.set()
+        time.sleep(0.5)
+        wait_for_delivery()
+        sam.leave().wait()
+        check_correct_behavior(client.list_texts("sue", "farewell"))

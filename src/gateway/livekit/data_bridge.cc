@@ -25,6 +25,8 @@ constexpr const char* kReleaseSid = "LR_";
 constexpr const char* kBackendSidPrefix = "LB_";
 constexpr const char* kTextSidPrefix = "LT_";
 constexpr const char* kHiddenSidPrefix = "LH_";
+// Its sequence number is the sender's ReceivedData::missing_id.
+constexpr const char* kMissingSidPrefix = "LM_";
 // Beyond it, one report replaces all others.
 constexpr size_t kMaxWaitingCount = 4096;
 // Leaves room for senders that have left, and for the backend's messages.
@@ -33,15 +35,20 @@ constexpr size_t kMaxReceiveStateCount = 4096;
 constexpr Duration kSafeStateDelay = 1s;
 // libwebrtc's longest retransmission timeout is 10 s.
 constexpr Duration kRepetitionTimeout = 15s;
+// Of a compressed message id.
+constexpr int kCounterBits = 22;
 
 // A client drops a sender's packet unless this has increased, so it gets none twice when it moves.
 // Returns 0, which it always accepts, for an id that does not fit.
 uint32_t compress_message_id(uint64_t message_id) {
-  constexpr int kCounterBits = 22;
   const uint64_t epoch = message_id >> 32;
   const auto counter = static_cast<uint32_t>(message_id);
   if (epoch >> (32 - kCounterBits) != 0 || counter >> kCounterBits != 0) return 0;
   return epoch << kCounterBits | counter;
+}
+
+uint64_t expand_message_id(uint32_t sequence) {
+  return uint64_t{sequence >> kCounterBits} << 32 | (sequence & ((1U << kCounterBits) - 1));
 }
 
 lk::DataPacket make_user_packet(const std::string& topic, std::string payload) {
@@ -318,15 +325,25 @@ void LiveKitDataBridge::deliver_message(TimePoint now, const client::ReceivedDat
     delivery = make_delivery(std::move(packet), sid, sequence, message.sender_identity);
   }
   if (message.is_reliable) {
-    delivery.confirm = [this, sender_id, id = message.message_id] {
-      core_.confirm_data(sender_id, id);
-    };
+    // The token that has the gap can be lost, while the message after the gap still arrives.
+    if (const uint32_t missing_sequence = compress_message_id(message.missing_id)) {
+      unannounced_deliveries_[sender_id].push_back(
+          make_delivery({}, fmt::format("{}{}", kMissingSidPrefix, sender_id), missing_sequence));
+    }
+    delivery.confirm =
+        std::bind_front(&LiveKitDataBridge::confirm_message, this, sender_id, message.message_id);
     unannounced_deliveries_[sender_id].push_back(std::move(delivery));
     write_packets(now);
   } else if (waiting_deliveries_.empty() && !options_.awaits_announcement(sender_id)) {
     transports_.front().channels.send_message(now, {kLossyLabel, std::move(delivery.packet)},
                                               /*is_reliable=*/false);
   }
+}
+
+void LiveKitDataBridge::confirm_message(uint32_t sender_id, uint64_t message_id) {
+  const auto missing = received_sequences_.find(fmt::format("{}{}", kMissingSidPrefix, sender_id));
+  core_.confirm_data(sender_id, message_id,
+                     missing != received_sequences_.end() ? expand_message_id(missing->second) : 0);
 }
 
 void LiveKitDataBridge::deliver_text(TimePoint now, WallTime wall_time,

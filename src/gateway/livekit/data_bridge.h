@@ -93,6 +93,7 @@ class LiveKitDataBridge {
   Transport& get_transport(ConnectionRole role);
   std::optional<sctp::Checkpoint> find_checkpoint(ConnectionRole role) const;
   bool prepare_release();
+  void confirm_message(uint32_t sender_id, uint64_t message_id);
   void confirm_deliveries();
   void report_failure(const nlohmann::json& fields);
   void release_announced_deliveries();

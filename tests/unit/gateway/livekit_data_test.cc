@@ -139,7 +139,7 @@ TEST_P(LiveKitDataTest, NextGatewayReportsAMessageThatASilentRecipientMayLack) {
   start_bridge();
   participants_[2].port.is_stopped = true;
   send_packet(1);
-  run_steps(client::kDataSilenceTimeout - 50ms);
+  run_steps(1950ms);
   EXPECT_EQ(get_acknowledged_count(), 0);
   run_steps(100ms);
   EXPECT_EQ(get_acknowledged_count(), 1);
@@ -311,6 +311,55 @@ TEST_P(LiveKitDataTest, KnownIssueTextIsRepeatedForAClientThatRemembersNoNumbers
     ASSERT_THAT(received_packets_, ::testing::Not(IsEmpty()));
   }
   testing::expect_known_issue([&] { EXPECT_THAT(received_packets_, SizeIs(1)); });
+}
+
+TEST_P(LiveKitDataTest, KnownIssueMessagesOfTheBackendAreRepeatedAboveTheirRate) {
+  constexpr size_t kMessageCount = 600;
+  for (const bool is_resumed : {false, true}) {
+    const lk::SyncState state = describe_receive_states();
+    start_bridge({.state = saved_state_, .is_resumed = is_resumed});
+    bridge_.value().restore_channels(state);
+    for (uint64_t id = 1; id <= kMessageCount; ++id) {
+      client::ReceivedData message{{.message_id = id}};
+      message.backend_id = id;
+      bridge_.value().deliver_message(now(), message);
+    }
+    run_steps(500ms);
+    ASSERT_GE(received_packets_.size(), kMessageCount);
+  }
+  testing::expect_known_issue([&] { EXPECT_EQ(received_packets_.size(), kMessageCount); });
+}
+
+TEST_P(LiveKitDataTest, KnownIssueSilentRecipientStallsTheSenderForTwoSeconds) {
+  start_bridge();
+  participants_[2].port.is_stopped = true;
+  send_packet(1);
+  run_steps(350ms);
+  testing::expect_known_issue([&] { EXPECT_EQ(get_acknowledged_count(), 1); });
+}
+
+TEST_P(LiveKitDataTest, NextGatewayRefusesAMessageOfAGapWhoseTokenWasLost) {
+  constexpr uint64_t kMissingId = (uint64_t{3} << 32) + 7;
+  Participant& sender = participants_[1];
+  Participant& receiver = add_remote_endpoint();
+  start_bridge();
+  client::ReceivedData message{{.sender_id = sender.member_id, .message_id = kMissingId + 1}};
+  message.missing_id = kMissingId;
+  bridge_.value().deliver_message(now(), message);
+  run_steps(10ms);
+  const lk::SyncState state = describe_receive_states();
+
+  sender_index_ = 3;
+  start_bridge({.state = saved_state_, .is_resumed = true});
+  bridge_.value().restore_channels(state);
+  for (const uint64_t id : {kMissingId, kMissingId + 1})
+    sender.core.send_data(now(), {}, {"", {"member 3"}}, {id});
+  run_steps(200ms);
+  for (const DataMessage& repetition : receiver.data_messages)
+    bridge_.value().deliver_message(now(), {repetition});
+  run_steps(200ms);
+  EXPECT_THAT(sender.data_results.at(0).unconfirmed_recipients, ElementsAre("member 3"));
+  EXPECT_THAT(sender.data_results.at(1).unconfirmed_recipients, IsEmpty());
 }
 
 TEST_P(LiveKitDataTest, OnlyAnAgentTranscribesAndNobodyUpdatesTheSpeakers) {
