@@ -15,6 +15,8 @@ constexpr uint8_t kInitialHopLimit = 5;
 constexpr size_t kMaxRunCount = 24;
 // A drop notice is held for one audio packet interval, so that it needs no datagram of its own.
 constexpr Duration kDropNoticeHoldTime = 20ms;
+// A full fragment of data messages. Its sender would take the sleep of an idle relay for a queue.
+constexpr size_t kMinBulkControlBytes = 1000;
 // A replayed or held record that expired before its first flush would count as congestion.
 constexpr Duration kMinSendLifetime = 10ms;
 
@@ -127,7 +129,9 @@ void RelayCore::forward_run(TimePoint now, const PacketRun& run) {
   const ListSplit split(header.receivers, self_, network,
                         run.is_bulk() ? SuspectPolicy::kSwitch : SuspectPolicy::kDuplicate,
                         run.from.relay);
-  if (header.media_class != wire::MediaClass::kControl) last_track_packet_time_ = now;
+  if (header.media_class != wire::MediaClass::kControl ||
+      run.packets.front().payload_size >= kMinBulkControlBytes)
+    last_track_packet_time_ = now;
   if (run.is_sheddable()) {
     round_budget_.count_copies(packet_count *
                                (split.get_local().size() + split.get_branches().size()));

@@ -67,7 +67,7 @@ class RelayCore final : private MediaHandler {
   // If this is not zero, the driver may read and call handle_timeout just once per tick. A wakeup
   // costs as much as forwarding several packets.
   Duration get_tick() const;
-  // Whether the core has forwarded audio or video in the last second.
+  // Whether the core has forwarded audio, video or bulk data in the last second.
   bool has_live_tracks(TimePoint now) const { return now - 1s < last_track_packet_time_; }
   // If so, the driver should read and call handle_timeout again without waiting for the tick.
   bool has_waiting_video() const;

@@ -15,6 +15,11 @@ namespace {
 
 // With DTLS's 37 bytes and the common header, a datagram has at most 1,200.
 constexpr uint32_t kPathMtu = 1148;
+// RFC 6928, and as in libwebrtc. usrsctp starts with three packets.
+constexpr uint32_t kInitialWindowPacketCount = 10;
+// A data message of the maximum size. usrsctp's default of four also caps the congestion window
+// after each pause, so that such a message would need three round trips.
+constexpr uint32_t kMaxBurstPacketCount = 16;
 constexpr Duration kTimerInterval = 10ms;
 // The INIT can overtake the last flight of DTLS, so the first timeout is short.
 constexpr uint32_t kMinTimeoutMs = 200;
@@ -87,6 +92,8 @@ class Association::Stack {
     usrsctp_sysctl_set_sctp_auth_enable(0);
     usrsctp_sysctl_set_sctp_auto_asconf(0);
     usrsctp_sysctl_set_sctp_ecn_enable(0);
+    usrsctp_sysctl_set_sctp_initial_cwnd(kInitialWindowPacketCount);
+    usrsctp_sysctl_set_sctp_max_burst_default(kMaxBurstPacketCount);
     usrsctp_register_address(this);
   }
 

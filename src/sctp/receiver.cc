@@ -114,7 +114,9 @@ std::optional<Message> Receiver::take_message() {
 }
 
 bool Receiver::needs_gap_blocks() const {
-  return is_synchronized_ && held_position_ != 0 && buffered_size_ >= kMinGapBlockBytes &&
+  // Another endpoint could not complete a split message anyway.
+  const size_t min_size = has_split_message() ? 1 : kMinGapBlockBytes;
+  return is_synchronized_ && held_position_ != 0 && buffered_size_ >= min_size &&
          fragments_.begin()->first > read_position_ + 1;
 }
 
@@ -125,8 +127,9 @@ bool Receiver::is_stuck() const {
 
 uint64_t Receiver::get_released_position() const {
   if (needs_gap_blocks()) return read_position_;
-  const bool holds_partial_message = partial_message_ && partial_message_->is_reliable &&
-                                     partial_message_->position > acknowledged_position_;
+  const bool holds_partial_message =
+      partial_message_ && partial_message_->is_reliable &&
+      partial_message_->position > std::max(acknowledged_position_, gap_end_);
   return std::min(held_position_ - 1,
                   holds_partial_message ? partial_message_->position - 1 : read_position_);
 }

@@ -11,6 +11,8 @@ constexpr size_t kMaxPendingBytes = 1024 * 1024;
 constexpr size_t kMinPendingBytes = 256;
 // Limits small fragments to half of the packet rate that a relay allows for control messages.
 constexpr size_t kMinFragmentCost = 250;
+// Limits the rate of small messages that share a frame, and so their receivers' CPU time.
+constexpr size_t kMinBatchedMessageCost = 50;
 // One acknowledgement answers the fragments of this time.
 constexpr Duration kAcknowledgementDelay = 10ms;
 // An acknowledgement of lossy messages only keeps this member's session with its relay active.
@@ -307,7 +309,9 @@ bool DataExchange::send_fragment(TimePoint now, const Peer& peer, Channel& chann
   if (!frame) return false;
   if (frame->has_lossy()) frame->mutable_lossy()->set_receiver_epoch(peer.channel.get_peer_epoch());
   const size_t size = transmit_frame(now, peer, *frame, frame->reliable().is_repeated());
-  get_scheduler(peer).byte_budget.consume(now, std::max(size + kPacketOverhead, kMinFragmentCost));
+  const size_t min_cost =
+      kMinFragmentCost + frame->reliable().batched_messages().size() * kMinBatchedMessageCost;
+  get_scheduler(peer).byte_budget.consume(now, std::max(size + kPacketOverhead, min_cost));
   if (frame->has_lossy() && peer.local_member == nullptr) {
     const link::Session* session = attachments_.get_primary_session();
     lossy_limit_.add_fragment(now, size + kPacketOverhead,

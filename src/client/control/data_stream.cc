@@ -16,6 +16,8 @@ constexpr size_t kMaxLossyMessageCount = 32;
 // A repetition takes several paths, and its timeout may be due to a full uplink. So a longer
 // fragment is sent again only after the answer to an empty request.
 constexpr size_t kMaxRepeatedBytes = 200;
+// The tag and the length of its field.
+constexpr size_t kBatchedMessageOverhead = 3;
 
 size_t count_fragments(const OutgoingData& data) {
   return (data.content.size() + kDataFragmentBytes - 1) / kDataFragmentBytes;
@@ -71,6 +73,7 @@ DataSender::Progress DataSender::handle_acknowledgement(
   const bool has_resumed =
       std::exchange(receiver_epoch_, acknowledgement.epoch()) != acknowledgement.epoch();
   if (has_resumed) receiver_confirmed_count_ = 0;
+  receiver_reads_batches_ = acknowledgement.reads_batches();
   // Until the receiver has acknowledged a fragment, no earlier epoch of it matters.
   if (has_resumed && received_end_ > window_start_) {
     received_end_ = window_start_;
@@ -222,19 +225,37 @@ std::optional<proto::DataFrame> DataSender::poll_reliable_frame(TimePoint now,
   fragment.set_receiver_epoch(receiver_epoch_);
   fragment.set_abandoned_id(abandoned_id_);
   if (number == get_window_end()) return frame;
-  const ReliableMessage& message =
-      *std::ranges::upper_bound(reliable_messages_, number, {}, &ReliableMessage::end_number);
+  const ReliableMessage& message = get_message(number);
   std::string bytes = copy_fragment(*message.data, number - message.first_number);
   if (is_repeated) has_repeated_bytes_ = bytes.size() <= kMaxRepeatedBytes;
   if (is_repeated && !has_repeated_bytes_) return frame;
   fragment.set_number(number);
   fragment.set_bytes(std::move(bytes));
   fragment.set_is_last(number + 1 == message.end_number);
-  if (!is_repeated) {
-    sent_fragments_.push_back({now, fragment.bytes().size() + kPacketOverhead});
-    transit_size_ += sent_fragments_.back().size;
-  }
+  if (is_repeated) return frame;
+  add_sent_fragment(now, fragment.bytes().size() + kPacketOverhead);
+  if (fragment.is_last() && receiver_reads_batches_) append_batch(now, fragment);
   return frame;
+}
+
+const DataSender::ReliableMessage& DataSender::get_message(uint64_t number) const {
+  return *std::ranges::upper_bound(reliable_messages_, number, {}, &ReliableMessage::end_number);
+}
+
+void DataSender::add_sent_fragment(TimePoint now, size_t size) {
+  sent_fragments_.push_back({now, size});
+  transit_size_ += size;
+}
+
+void DataSender::append_batch(TimePoint now, proto::ReliableFragment& fragment) {
+  for (size_t total_size = fragment.bytes().size(); has_new_fragment();) {
+    const std::string& content = get_message(get_next_number()).data->content;
+    const size_t size = content.size() + kBatchedMessageOverhead;
+    total_size += size;
+    if (total_size > kDataFragmentBytes) return;
+    fragment.add_batched_messages(content);
+    add_sent_fragment(now, size);
+  }
 }
 
 std::optional<proto::DataFrame> DataSender::poll_lossy_frame(TimePoint now) {
@@ -267,17 +288,23 @@ void DataReceiver::handle_fragment(const proto::ReliableFragment& fragment,
     partial_content_.clear();
     fragments_.erase(fragments_.begin(), fragments_.lower_bound(received_end_));
   }
-  // The queue also has what the sender has given up, which its window does not limit.
-  if (!fragment.bytes().empty() && fragment.bytes().size() <= kDataFragmentBytes &&
-      fragment.number() >= received_end_ && fragment.number() - confirmed_end_ < kDataWindowSize &&
-      queued_fragment_count_ < 2 * kDataWindowSize) {
-    fragments_.try_emplace(fragment.number(), fragment);
-  }
+  uint64_t number = fragment.number();
+  store_fragment(number, fragment.bytes(), fragment.is_last());
+  for (const std::string& content : fragment.batched_messages())
+    store_fragment(++number, content, /*is_last=*/true);
   while (const auto entry = fragments_.extract(received_end_)) {
     ++received_end_;
-    if (partial_content_.size() <= kMaxContentBytes) partial_content_ += entry.mapped().bytes();
-    if (entry.mapped().is_last())
+    if (partial_content_.size() <= kMaxContentBytes) partial_content_ += entry.mapped().bytes;
+    if (entry.mapped().is_last)
       add_reliable_message(std::exchange(partial_content_, {}), refuses_repetitions);
+  }
+}
+
+void DataReceiver::store_fragment(uint64_t number, const std::string& bytes, bool is_last) {
+  // The queue also has what the sender has given up, which its window does not limit.
+  if (!bytes.empty() && bytes.size() <= kDataFragmentBytes && number >= received_end_ &&
+      number - confirmed_end_ < kDataWindowSize && queued_fragment_count_ < 2 * kDataWindowSize) {
+    fragments_.try_emplace(number, Fragment{bytes, is_last});
   }
 }
 
@@ -351,6 +378,7 @@ proto::DataAcknowledgement DataReceiver::make_acknowledgement(uint64_t epoch) co
   acknowledgement.set_confirmed_end(confirmed_end_);
   acknowledgement.set_epoch(epoch);
   acknowledgement.set_refused_id(refused_id_);
+  acknowledgement.set_reads_batches(true);
   return acknowledgement;
 }
 

@@ -101,6 +101,9 @@ class DataSender {
   std::optional<DataCongestionWindow::Sample> advance_received_end(uint64_t number);
   std::optional<proto::DataFrame> poll_reliable_frame(TimePoint now, Duration round_trip_time,
                                                       bool has_room);
+  const ReliableMessage& get_message(uint64_t number) const;
+  void add_sent_fragment(TimePoint now, size_t size);
+  void append_batch(TimePoint now, proto::ReliableFragment& fragment);
   std::optional<proto::DataFrame> poll_lossy_frame(TimePoint now);
 
   // Unconfirmed. The first one starts at window_start_.
@@ -129,6 +132,7 @@ class DataSender {
   // Whether the latest request had the first missing fragment.
   bool has_repeated_bytes_ = false;
   bool is_lossy_turn_ = false;
+  bool receiver_reads_batches_ = false;
 };
 
 // An id that has not increased proves a repetition only above the highest id that the endpoint
@@ -154,16 +158,22 @@ class DataReceiver {
   void add_missing_id(uint64_t message_id) { missing_id_ = std::max(missing_id_, message_id); }
 
  private:
+  struct Fragment {
+    std::string bytes;
+    bool is_last = false;
+  };
+
   struct MessageEnd {
     uint64_t message_id = 0;
     uint64_t end_number = 0;
   };
 
+  void store_fragment(uint64_t number, const std::string& bytes, bool is_last);
   void add_reliable_message(const std::string& content, bool refuses_repetitions);
   void advance_confirmed_end();
 
   // Those from received_end_ on that have arrived early.
-  std::map<uint64_t, proto::ReliableFragment> fragments_;
+  std::map<uint64_t, Fragment> fragments_;
   std::string partial_content_;
   uint64_t received_end_ = 0;
   uint64_t confirmed_end_ = 0;

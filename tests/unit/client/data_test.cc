@@ -461,6 +461,33 @@ TEST(DataStreamTest, SteadyMessagesDoNotPostponeARetransmission) {
   EXPECT_GT(repeated_count, 0);
 }
 
+TEST(DataStreamTest, SmallMessagesShareFramesUnlessTheReceiverIsOfAnEarlierRelease) {
+  for (const bool reads_batches : {false, true}) {
+    DataSender sender(0);
+    DataReceiver receiver;
+    proto::DataAcknowledgement acknowledgement = receiver.make_acknowledgement(0);
+    if (!reads_batches) acknowledgement.clear_reads_batches();
+    sender.handle_acknowledgement({}, acknowledgement);
+    proto::DataContent content;
+    for (uint64_t id = 1; id <= 100; ++id) {
+      content.set_message_id(id);
+      content.set_payload(std::string(id == 50 ? 1500 : 30, 'x'));
+      sender.push_message(
+          {}, std::make_shared<OutgoingData>(OutgoingData{id, content.SerializeAsString()}), true);
+    }
+    size_t frame_count = 0;
+    for (; const auto frame = sender.poll_frame({}, 10ms); ++frame_count) {
+      EXPECT_LE(frame->ByteSizeLong(), kDataFragmentBytes + 16);
+      receiver.handle_fragment(frame->reliable());
+    }
+    EXPECT_EQ(frame_count, reads_batches ? 6 : 101);
+    for (uint64_t id = 1; id <= 100; ++id) {
+      ASSERT_TRUE(receiver.has_message());
+      EXPECT_EQ(receiver.take_message().message_id, id);
+    }
+  }
+}
+
 TEST(DataStreamTest, ReceiverConfirmsOnlyWhatItsApplicationConfirms) {
   proto::DataContent content;
   content.set_message_id(1);
