@@ -28,7 +28,8 @@ Two twins: a receiver that had refused a message kept its old start of silence, 
 ## Tests
 
 `AcknowledgesNothingThatAConnectedRecipientLacks`, `RecipientThatConfirmsNothingStallsTheSenderOnce`, `RecipientWhoseGatewayAnswersIsSilentIfItsEndpointIs` and `EndpointThatReadsRepetitionsIsNotGivenUp`.
-The end-to-end test is unchanged.
+The end-to-end test is unchanged. Its harness had a race, which hung one run in about 30: two threads read `rtc-node`'s replies from one pipe, and took each other's. They now hold a lock.
+At a load of 160, one run failed with `queue_full`, because a slow phase lasted so long that the SDK's backlog reached 1 MiB.
 
 ## Cost
 

@@ -105,6 +105,8 @@ class NodeClient(LiveKitClient):
             text=True,
             env={**environment, "NODE_ENV": "production", "NODE_NO_WARNINGS": "1"},
         )
+        # A reply does not name its request, so threads take turns.
+        self._lock = threading.Lock()
 
     def close(self) -> None:
         self.process.kill()
@@ -112,11 +114,12 @@ class NodeClient(LiveKitClient):
 
     def exchange_script(self, body: str, values: Any) -> dict[str, Any]:
         assert self.process.stdin and self.process.stdout
-        print(json.dumps([body, values]), file=self.process.stdin, flush=True)
-        for line in self.process.stdout:
-            if line.startswith("reply "):
-                return dict(json.loads(line.removeprefix("reply ")))
-            print(line, end="")
+        with self._lock:
+            print(json.dumps([body, values]), file=self.process.stdin, flush=True)
+            for line in self.process.stdout:
+                if line.startswith("reply "):
+                    return dict(json.loads(line.removeprefix("reply ")))
+                print(line, end="")
         raise ScriptError("the process has exited")
 
     def publish_media(self) -> None:
