@@ -15,10 +15,11 @@ class TickPhase {
   // Without a phase, each task keeps its own.
   TickPhase() = default;
   // For the session at `index` among those of a thread. Groups of sessions share the instants of
-  // tasks of up to 100 ms, and smaller groups those of the longer tasks of each second.
-  explicit TickPhase(size_t index)
+  // tasks of up to 100 ms, and smaller groups those of the longer tasks of each second. Threads
+  // that share a host differ in `first_group`.
+  explicit TickPhase(size_t index, uint16_t first_group = 0)
       : origin_(
-            TimePoint(static_cast<int64_t>(index / kGroupSize) * kGroupOffset +
+            TimePoint(static_cast<int64_t>(first_group + index / kGroupSize) * kGroupOffset +
                       static_cast<int64_t>(index % kGroupSize / kSubgroupSize) * kSubgroupOffset)) {
   }
 

@@ -141,8 +141,10 @@ void GatewayCore::measure_load(TimePoint now) {
   resources.video.update_layers(now, load_meter_.get_load());
   if (times.cpu_time > 0ns) {
     resources.hold_policy.set_load(load_meter_.get_load(), resources.video.is_shedding());
+    const auto first_group = static_cast<uint16_t>(
+        std::hash<std::string>()(resources.config->node.name + resources.username_prefix));
     for (size_t index = 0; const auto& [id, session] : sessions_)
-      session->set_tick_phase(TickPhase(index++));
+      session->set_tick_phase(TickPhase(index++, first_group));
   }
   Admission::State state{.load = load_meter_.get_load(),
                          .limited_member_count = resources.video.count_limited_receivers(),

@@ -26,6 +26,10 @@ TEST(TickPhaseTest, TaskReachesThePhaseWithoutALongerOrMuchShorterInterval) {
   }
 }
 
+TEST(TickPhaseTest, ThreadsWithOtherFirstGroupsHaveOtherTicks) {
+  EXPECT_NE(TickPhase(0, 1).find_next_tick({}, 100ms), TickPhase(0, 2).find_next_tick({}, 100ms));
+}
+
 TEST(TickPhaseTest, FewSessionsShareTheirTicksAndManyAreSpreadEvenly) {
   const auto count_largest_group = [](size_t session_count, Duration interval) {
     std::map<std::optional<TimePoint>, size_t> counts;
