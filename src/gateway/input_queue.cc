@@ -50,6 +50,10 @@ Duration HoldPolicy::get_duration() const {
                   kDelayBudget - margin_);
 }
 
+Duration HoldPolicy::get_transit_duration(TimePoint now) const {
+  return get_duration() - std::max(get_round_interval(now) - kShortRoundInterval, 0ns);
+}
+
 Duration HoldPolicy::get_frame_duration(TimePoint now) const {
   return std::min(get_duration(),
                   kFrameHoldDuration + std::max(get_round_interval(now), kShortRoundInterval));
@@ -76,9 +80,7 @@ Duration HoldPolicy::get_round_interval(TimePoint now) const {
 void InputQueue::add_datagram(TimePoint arrival_time, const IceRoute& route, ByteView datagram) {
   if (datagrams_.get_count() == 0) {
     first_arrival_time_ = arrival_time;
-    deadline_ = policy_.get_deadline(arrival_time, has_local_receivers_
-                                                       ? policy_.get_duration()
-                                                       : policy_.get_frame_duration(arrival_time));
+    deadline_ = policy_.get_deadline(arrival_time, get_hold_duration(arrival_time));
     timer_.schedule_round(deadline_);
   }
   // A receiver's jitter buffer grows by the time that a repair takes.
@@ -88,6 +90,11 @@ void InputQueue::add_datagram(TimePoint arrival_time, const IceRoute& route, Byt
     timer_.schedule_round(arrival_time);
   }
   datagrams_.add_datagram(arrival_time, route, datagram);
+}
+
+Duration InputQueue::get_hold_duration(TimePoint now) const {
+  if (!has_local_receivers_) return policy_.get_frame_duration(now);
+  return has_remote_receivers_ ? policy_.get_transit_duration(now) : policy_.get_duration();
 }
 
 TimePoint InputQueue::handle_timeout(TimePoint now) {

@@ -61,6 +61,9 @@ class HoldPolicy {
   // A call's turn has come `lateness` after its deadline.
   void add_turn(Duration lateness);
   Duration get_duration() const;
+  // The same for a call that also has members elsewhere. It leaves room for a long round of their
+  // gateways, which probably have a similar load.
+  Duration get_transit_duration(TimePoint now) const;
   // The same for the packets of an incomplete frame in a call without local receivers.
   Duration get_frame_duration(TimePoint now) const;
   // Returns the end of a hold of at most `duration`. It is the start of a round, so that one wakeup
@@ -97,6 +100,9 @@ class InputQueue {
   void set_has_local_receivers(bool has_local_receivers) {
     has_local_receivers_ = has_local_receivers;
   }
+  void set_has_remote_receivers(bool has_remote_receivers) {
+    has_remote_receivers_ = has_remote_receivers;
+  }
   // The datagram waits at least for the next round.
   void add_datagram(TimePoint arrival_time, const IceRoute& route, ByteView datagram);
   // Returns how long the oldest datagram has waited, which the relays deduct from their hold. It is
@@ -106,6 +112,7 @@ class InputQueue {
   }
 
  private:
+  Duration get_hold_duration(TimePoint now) const;
   TimePoint handle_timeout(TimePoint now);
 
   HoldPolicy& policy_;
@@ -113,6 +120,7 @@ class InputQueue {
   TimePoint first_arrival_time_;
   FramePredictor frame_predictor_;
   bool has_local_receivers_ = false;
+  bool has_remote_receivers_ = false;
   const Handler handle_datagrams_;
   DatagramList datagrams_;
   TimerQueue::Timer timer_;

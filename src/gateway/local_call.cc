@@ -72,6 +72,8 @@ void LocalCall::handle_batches(TimePoint now, std::span<const ReceivedBatch> bat
 
 TimePoint LocalCall::handle_timeout(TimePoint now) {
   run_port(now, [&] { shared_port_->handle_timeout(now); });
+  input_queue_.set_has_remote_receivers(
+      !clients_.empty() && clients_.front()->core.get_roster().members.size() > clients_.size());
   return shared_port_->get_next_deadline();
 }
 

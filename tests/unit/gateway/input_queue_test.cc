@@ -38,6 +38,22 @@ TEST_F(InputQueueTest, OldestDatagramSetsTheDeadlineOfAll) {
   EXPECT_EQ(run_round(16ms), 2);
 }
 
+TEST_F(InputQueueTest, HoldLeavesRoomForALongRoundOfARemoteReceiver) {
+  policy_.set_load({.recent_utilization = {.total = 0.3}}, false);
+  const auto measure_hold = [&](Duration arrival_time) {
+    queue_.add_datagram(TimePoint(arrival_time), {}, kMedia);
+    const Duration deadline = timers_.get_next_deadline().time_since_epoch();
+    EXPECT_EQ(run_round(deadline), 1);
+    return deadline - arrival_time;
+  };
+  EXPECT_EQ(measure_hold(10ms), 6ms);
+  queue_.set_has_remote_receivers(true);
+  EXPECT_EQ(measure_hold(20ms), 4ms);
+  EXPECT_EQ(measure_hold(31ms), 5ms);
+  policy_.request_short_rounds(TimePoint(40ms));
+  EXPECT_EQ(measure_hold(40ms), 6ms);
+}
+
 TEST_F(InputQueueTest, NackEndsTheHold) {
   queue_.add_datagram(TimePoint(10ms), {}, kMedia);
   queue_.add_datagram(TimePoint(11ms), {}, kNack);
