@@ -267,6 +267,17 @@ Duration PeerNetwork::get_base_rtt(const Shard& shard) const {
   return rtt;
 }
 
+Duration PeerNetwork::get_quorum_rtt(const Shard& shard) const {
+  std::vector<Duration> rtts(shard.nodes.size(), link::kMaxRtt);
+  for (size_t slot = 0; slot < rtts.size(); ++slot) {
+    const NodeIndex node = shard.nodes[slot];
+    if (slot == shard.own_slot) rtts[slot] = 0s;
+    if (is_voting(node, shard)) rtts[slot] = std::ranges::min(peers_[node].min_rtts);
+  }
+  std::ranges::sort(rtts);
+  return rtts[shard.get_quorum_size() - 1];
+}
+
 size_t PeerNetwork::count_writing_peers(const Shard& shard) const {
   return std::ranges::count_if(shard.nodes, [&](NodeIndex node) {
     return is_voting(node, shard) && !peers_[node].is_disk_stalled;

@@ -97,6 +97,8 @@ class PeerNetwork final : private link::EndpointHandler {
   Duration get_retransmission_timeout(const Shard& shard) const;
   // Returns the largest round-trip time of the shard's reachable replicas, without queueing.
   Duration get_base_rtt(const Shard& shard) const;
+  // Returns the same of the nearest majority, or link::kMaxRtt without one.
+  Duration get_quorum_rtt(const Shard& shard) const;
   // Counts the voting peers whose disks are not stalled.
   size_t count_writing_peers(const Shard& shard) const;
   // Whether a majority votes and has disks that are not stalled.

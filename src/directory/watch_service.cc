@@ -349,6 +349,8 @@ membership::proto::Response WatchService::add_watch_fields(ClientSession& client
   response.set_is_watch_announced(client.is_watch_announced);
   response.set_lacks_majority(!network_.has_majority(*client.shard));
   response.set_unavailable_replicas(network_.get_unavailable_slots(*client.shard));
+  if (client.channel != 0 && client.roster_version == 0)
+    response.set_quorum_round_trip_ms(network_.get_quorum_rtt(*client.shard) / 1ms);
   return response;
 }
 

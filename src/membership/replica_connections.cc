@@ -38,6 +38,8 @@ constexpr uint8_t kMaxUnansweredPollCount = 3;
 constexpr uint64_t kSuspectReplacementOdds = 3;
 // Limits the effect of replayed reconnect datagrams.
 constexpr Duration kMinReconnectInterval = 500ms;
+// A join leaves the call's proposer only for a larger gain, because two proposers can compete.
+constexpr Duration kMinJoinGain = 10ms;
 
 }  // namespace
 
@@ -60,6 +62,7 @@ void ReplicaConnections::open_connections(TimePoint now, const std::string& call
   if (cluster_->directory_keys.empty()) return;
   create_connections(call_name, std::move(reconnect_datagram));
   open_needed_connections(now);
+  join_rank_ = find_fastest_replica(now);
 }
 
 void ReplicaConnections::resume_connections(TimePoint now, const std::string& call_name,
@@ -123,6 +126,18 @@ void ReplicaConnections::create_connections(const std::string& call_name,
       get_quorum_size(connections_.size()) / to_seconds(kMajorityRetryPeriod), connections_.size());
 }
 
+size_t ReplicaConnections::find_fastest_replica(TimePoint now) const {
+  size_t best_rank = 0;
+  Duration best_duration = Duration::max();
+  for (size_t rank = 0; rank < connections_.size() && connections_[rank].channel; ++rank) {
+    const Duration duration = connections_[rank].channel->estimate_join_duration(now);
+    if (duration >= best_duration - kMinJoinGain) continue;
+    best_rank = rank;
+    best_duration = duration;
+  }
+  return best_rank;
+}
+
 void ReplicaConnections::start_watching(TimePoint now) {
   is_watching_ = true;
   review_time_ = majority_time_ = now;
@@ -172,7 +187,10 @@ void ReplicaConnections::set_cluster(TimePoint now,
 }
 
 std::optional<size_t> ReplicaConnections::select_replica(TimePoint now, uint32_t excluded_ranks) {
-  for (size_t rank = 0; rank < connections_.size(); ++rank) {
+  const size_t first_rank = is_watching_ ? 0 : join_rank_;
+  for (size_t index = 0; index < connections_.size(); ++index) {
+    // The others follow `first_rank` in their usual order.
+    const size_t rank = index == 0 ? first_rank : index - (index <= first_rank ? 1 : 0);
     if ((excluded_ranks >> rank & 1) != 0) continue;
     const Connection& connection = connections_[rank];
     // Waiting for a preferred replica keeps a call's requests on one proposer. A member that is
@@ -492,6 +510,8 @@ void ReplicaConnections::handle_response(TimePoint now, size_t rank,
     return send_poll(now, rank);
   }
   if (is_saved) connection.is_authorized = true;
+  if (connection.channel && response.has_quorum_round_trip_ms())
+    connection.channel->set_quorum_round_trip_time(1ms * response.quorum_round_trip_ms());
   if (response.has_receipt() &&
       (!receipt_ || response.receipt().version() >= receipt_->version())) {
     receipt_ = response.receipt();

@@ -151,6 +151,8 @@ class ReplicaConnections final : private link::EndpointHandler {
   std::optional<size_t> select_first_replica(TimePoint now, RelayId previous_relay) const;
   // The deferred connections open with their nodes' next polls if `is_announced`, or else now.
   void schedule_deferred_connections(TimePoint now, bool is_announced);
+  // Returns the rank of the channel on which a join takes the least time, or 0 without channels.
+  size_t find_fastest_replica(TimePoint now) const;
   void open_connection(TimePoint now, size_t rank);
   void close_connection(TimePoint now, size_t rank);
   void reopen_connection(TimePoint now, size_t rank);
@@ -187,6 +189,8 @@ class ReplicaConnections final : private link::EndpointHandler {
   // Resumptions come in bursts, so such a receipt is omitted with the token.
   bool is_receipt_imported_ = false;
   std::vector<Connection> connections_;
+  // Until the join is saved, requests prefer this replica (journal/join-round-trips.md).
+  size_t join_rank_ = 0;
   bool is_watching_ = false;
   // The only open connection has yet to confirm its watch.
   bool awaits_announcement_ = false;

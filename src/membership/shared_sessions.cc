@@ -18,6 +18,10 @@ constexpr Duration kMinBatchDelay = 1ms;
 
 }  // namespace
 
+bool SharedSessions::Node::is_heard(TimePoint now) const {
+  return is_accepted && now < receive_time + kMaxAnswerAge;
+}
+
 SharedSessions::SharedSessions(DatagramSink& sink, Random& random,
                                std::function<void()> wake_driver)
     : random_(random),
@@ -60,8 +64,8 @@ std::unique_ptr<SharedChannel> SharedSessions::open_channel(TimePoint now,
   if (!node.is_accepted.value_or(is_shared)) return nullptr;
   std::unique_ptr<SharedChannel> channel(
       new SharedChannel(*this, node, reconnect_datagram, std::move(wake_client)));
-  const bool is_heard = node.is_accepted && now < node.receive_time + kMaxAnswerAge;
-  channel->events_.push_back({is_heard ? EventType::kEstablished : EventType::kOpened, now});
+  channel->events_.push_back(
+      {node.is_heard(now) ? EventType::kEstablished : EventType::kOpened, now});
   return channel;
 }
 
@@ -266,6 +270,16 @@ TimePoint SharedChannel::get_poll_time(TimePoint earliest_time) const {
 
 Duration SharedChannel::get_round_trip_time() const {
   return node_ != nullptr ? node_->session->get_statistics().smoothed_rtt : 0ms;
+}
+
+void SharedChannel::set_quorum_round_trip_time(Duration time) {
+  if (node_ != nullptr) node_->quorum_round_trip_time = time;
+}
+
+// The poll, the request, and the proposer's prepare and accept.
+Duration SharedChannel::estimate_join_duration(TimePoint now) const {
+  if (node_ == nullptr || !node_->session->is_established()) return Duration::max();
+  return (node_->is_heard(now) ? 1 : 2) * get_round_trip_time() + 2 * node_->quorum_round_trip_time;
 }
 
 void SharedChannel::push_event(Event event) {

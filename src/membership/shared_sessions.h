@@ -49,6 +49,8 @@ class SharedSessions final : private link::EndpointHandler {
 
   struct Node {
     TimePoint get_poll_time(TimePoint earliest_time) const;
+    // Whether a join can go to it without a poll.
+    bool is_heard(TimePoint now) const;
 
     link::Session* session = nullptr;
     // Whether the node accepts channels. Absent from a handshake until its first record.
@@ -61,6 +63,8 @@ class SharedSessions final : private link::EndpointHandler {
     // When its latest record or its handshake arrived, and its clock at that time.
     TimePoint receive_time;
     uint32_t clock_ms = 0;
+    // As the node has last told a joiner.
+    Duration quorum_round_trip_time{};
     uint32_t last_channel = 0;
     std::map<uint32_t, SharedChannel*> channels;
     // Those that the node has yet to be told of.
@@ -131,6 +135,9 @@ class SharedChannel {
   // See SharedSessions::get_poll_time.
   TimePoint get_poll_time(TimePoint earliest_time) const;
   Duration get_round_trip_time() const;
+  void set_quorum_round_trip_time(Duration time);
+  // Returns how long a join would take at this node, or Duration::max() if it is unknown.
+  Duration estimate_join_duration(TimePoint now) const;
 
  private:
   friend class SharedSessions;

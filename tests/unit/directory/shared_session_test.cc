@@ -45,6 +45,55 @@ TEST_F(SharedSessionTest, JoinNeedsNoHandshakeAndPublishesTheMembersOwnAddress) 
     EXPECT_EQ(get_status(index).client_session_count, index == get_node(2) ? 0 : 1);
 }
 
+// All replicas but the first two in the call's order are close to each other.
+class DistantReplicaTest : public SharedSessionTest {
+ protected:
+  static constexpr Duration kRemoteDelay = 50ms;
+
+  // The gateway is in the site of the replica of `gateway_rank`.
+  void start_sites(size_t gateway_rank) {
+    network.delay = 1ms;
+    start_cluster(5);
+    regions_[add_gateway().port.address.get_ipv4()] = std::min<size_t>(gateway_rank, 2);
+    for (size_t rank = 0; rank < nodes.size(); ++rank)
+      regions_[nodes[get_node(rank)].client_port->address.get_ipv4()] = std::min<size_t>(rank, 2);
+    should_drop = [this](const Datagram& datagram) {
+      if (regions_[datagram.source.get_ipv4()] == regions_[datagram.destination.get_ipv4()])
+        return false;
+      network.deliver_after(kRemoteDelay, datagram);
+      return true;
+    };
+    // The gateway and the nodes measure the new round trips, and a first join asks for the nodes'.
+    run_for(20 * membership::kPollInterval);
+    join("first");
+  }
+
+  Duration measure_join(const std::string& identity) {
+    const TimePoint start_time = network.now;
+    TestClient& client = start_join(make_token(identity));
+    EXPECT_EQ(wait_for_result(client, client.join_id).outcome, Outcome::kSaved);
+    return network.now - start_time;
+  }
+
+ private:
+  std::map<uint32_t, size_t> regions_;
+};
+
+TEST_F(DistantReplicaTest, JoinUsesTheNearestReplicaAndOutlastsItsFailure) {
+  start_sites(/*gateway_rank=*/2);
+  run_for(2s);
+  EXPECT_LT(measure_join("alice"), kRemoteDelay);
+  EXPECT_TRUE(wait_until([&] { return clients.front().list_identities().size() == 2; }, 2s));
+  kill_node(get_node(2));
+  EXPECT_LT(measure_join("bob"), 2s);
+}
+
+TEST_F(DistantReplicaTest, JoinUsesADistantReplicaThatIsCloseToAMajority) {
+  start_sites(/*gateway_rank=*/0);
+  // The gateway's own replica would need two round trips to the others.
+  EXPECT_LT(measure_join("alice"), 3 * kRemoteDelay);
+}
+
 TEST_F(SharedSessionTest, EachMemberNeedsItsOwnToken) {
   start_cluster();
   add_gateway();
