@@ -12,6 +12,7 @@
 #include <list>
 
 #include "http/async_client.h"
+#include "http/handshake_queue.h"
 #include "http/server.h"
 #include "io/temporary_directory.h"
 #include "tests/unit/http/raw_connection.h"
@@ -211,6 +212,41 @@ TEST_F(WebSocketTest, BlockedHandshakeRunnerDelaysNoOpenConnection) {
   release.set_value();
   Client opened_client = second_client.get();
   EXPECT_EQ(exchange_messages(opened_client, "open"), "b:open");
+  server->stop();
+}
+
+TEST_F(WebSocketTest, BlockedHandshakeRunnerHasABoundedBacklog) {
+  constexpr size_t kMaxConnectionCount = 2 * HandshakeQueue::kMaxRunningStepCount;
+  asio::thread_pool runner(1);
+  std::promise<void> release;
+  asio::post(runner, [&] { release.get_future().wait(); });
+  std::atomic<size_t> step_count = 0;
+  start_server({.tls = tls,
+                .run_handshake_step =
+                    [&](HandshakeStep step, bool) {
+                      asio::post(runner, std::bind_front(std::move(step), false));
+                      ++step_count;
+                    },
+                .request_timeout = 1h,
+                .max_connection_count = kMaxConnectionCount});
+  std::list<RawConnection> peers;
+  for (size_t index = 0; index < 4 * kMaxConnectionCount; ++index) {
+    // The first bytes of a ClientHello.
+    peers.emplace_back(server->get_port()).send_text("\x16\x03");
+    while (step_count < std::min(peers.size(), HandshakeQueue::kMaxRunningStepCount))
+      std::this_thread::yield();
+  }
+  // The oldest ones are closed, whether their steps run or wait.
+  EXPECT_TRUE(peers.front().wait_for_close());
+  EXPECT_TRUE(std::next(peers.begin(), 2 * kMaxConnectionCount)->wait_for_close());
+  EXPECT_EQ(step_count, HandshakeQueue::kMaxRunningStepCount);
+
+  // Its first step follows all that wait, and it has at most two more. Closed ones never run.
+  auto client = std::async([&] { return open_websocket(); });
+  release.set_value();
+  Client opened_client = client.get();
+  EXPECT_EQ(exchange_messages(opened_client, "open"), "a:open");
+  EXPECT_LE(step_count, HandshakeQueue::kMaxRunningStepCount + 2 * kMaxConnectionCount + 3);
   server->stop();
 }
 
