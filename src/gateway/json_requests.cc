@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "auth/token.h"
+#include "gateway/json_text.h"
 #include "membership/roster.h"
 
 namespace listcast::gateway {
@@ -173,9 +174,15 @@ OfferRequest read_offer(const json& message) {
   return request;
 }
 
-json parse_message(std::string_view text, std::string& type,
-                   const json::parser_callback_t& check_element) {
-  json message = json::parse(text, check_element, /*allow_exceptions=*/false);
+json parse_message(std::string_view text, std::string& type, size_t max_element_count) {
+  json message;
+  try {
+    message = parse_json(text, max_element_count);
+  } catch (const std::length_error&) {
+    throw SignalingError("invalid_message",
+                         fmt::format("expected join or resume first, of at most {} JSON elements",
+                                     max_element_count));
+  }
   if (!message.is_object()) throw SignalingError("invalid_message", "expected a JSON object");
   type = read_text(message, "type");
   return message;
@@ -249,17 +256,11 @@ Request read_request(json message, const std::string& type) {
 }  // namespace
 
 Request parse_request(std::string_view text, std::string& type) {
-  return read_request(parse_message(text, type, nullptr), type);
+  return read_request(parse_message(text, type, SIZE_MAX), type);
 }
 
 Request parse_unauthorized_request(std::string_view text, std::string& type) {
-  size_t element_count = 0;
-  json message = parse_message(text, type, [&](int, json::parse_event_t, json&) {
-    if (++element_count <= kMaxUnauthorizedElementCount) return true;
-    throw SignalingError("invalid_message",
-                         fmt::format("expected join or resume first, of at most {} JSON elements",
-                                     kMaxUnauthorizedElementCount));
-  });
+  json message = parse_message(text, type, kMaxUnauthorizedElementCount);
   if (type == "offer" || type == "state" || type == "data")
     throw SignalingError("invalid_message", "expected join or resume first");
   return read_request(std::move(message), type);
@@ -267,7 +268,7 @@ Request parse_unauthorized_request(std::string_view text, std::string& type) {
 
 bool concerns_pending_join(std::string_view text) {
   if (text.size() > kMaxCancellationBytes) return false;
-  const json message = json::parse(text, nullptr, /*allow_exceptions=*/false);
+  const json message = parse_json(text, SIZE_MAX);
   return message.contains("type") &&
          (message["type"] == "leave" || message["type"] == "join_confirmation");
 }

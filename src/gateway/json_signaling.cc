@@ -8,6 +8,7 @@
 #include "auth/profile.h"
 #include "client/client_core.h"
 #include "gateway/json_requests.h"
+#include "gateway/json_text.h"
 #include "gateway/placement.h"
 #include "gateway/resumption_record.h"
 #include "telemetry/published_verdict.h"
@@ -124,10 +125,6 @@ json describe(const HandoverReadyEvent& /*event*/) {
 
 json describe(const LeftEvent& /*event*/) {
   return {{"type", "left"}};
-}
-
-json describe(const AnswerEvent& event) {
-  return {{"type", "answer"}, {"sdp", event.sdp}};
 }
 
 json describe(const ResumptionEvent& event) {
@@ -262,6 +259,11 @@ std::string format_content(const TransportDataEvent& /*event*/) {
 
 std::string format_content(const auto& event) {
   return http::serialize_json(describe(event));
+}
+
+// The parts of the offer that it repeats were valid UTF-8, and end at ASCII delimiters.
+std::string format_content(const AnswerEvent& event) {
+  return fmt::format(R"({{"sdp":{},"type":"answer"}})", quote_json_string(event.sdp));
 }
 
 // Nine in ten events are these.

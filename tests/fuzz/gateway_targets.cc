@@ -4,6 +4,7 @@
 
 #include "gateway/ice_tcp_listener.h"
 #include "gateway/json_requests.h"
+#include "gateway/json_text.h"
 #include "tests/fuzz/fuzz_target.h"
 #include "tests/support/webrtc_offer.h"
 #include "webrtc/srtp_transport.h"
@@ -23,7 +24,31 @@ std::vector<Bytes> make_requests() {
               "messages": [{"sequence": 1, "text": "a", "recipients": [1]}]})")};
 }
 
+// The two libraries round differently.
+nlohmann::json clear_fractions(nlohmann::json value) {
+  if (value.is_number_float()) return 0.0;
+  if (!value.is_structured()) return value;
+  for (nlohmann::json& element : value) element = clear_fractions(std::move(element));
+  return value;
+}
+
+void compare_json_parsers(ByteView input) {
+  const nlohmann::json value = gateway::parse_json(as_text(input), SIZE_MAX);
+  if (value.is_discarded()) return;
+  // It throws on invalid UTF-8.
+  const std::string text = value.dump();
+  check_property(nlohmann::json::parse(gateway::quote_json_string(text)) == text,
+                 "quoting keeps the text");
+  try {
+    check_property(clear_fractions(nlohmann::json::parse(input)) == clear_fractions(value),
+                   "both parsers read the same value");
+  } catch (const nlohmann::json::out_of_range&) {
+    // Boost.JSON reads such a number as infinity.
+  }
+}
+
 void answer_request(ByteView input) {
+  compare_json_parsers(input);
   std::string type;
   try {
     const gateway::Request request = gateway::parse_request(as_text(input), type);
