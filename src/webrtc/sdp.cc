@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
+#include <fmt/compile.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -307,84 +308,85 @@ std::string_view find_transport_defect(const std::vector<Description>& descripti
   return "the offer has several transports; set the bundle policy to max-bundle";
 }
 
-std::string format_payload(const PayloadFormat& format, const MediaSection& section) {
-  const uint8_t type = format.payload_type;
-  std::string text = fmt::format("a=rtpmap:{} {}\r\n", type, format.codec->rtp_map);
-  text += fmt::format("a=fmtp:{} {}{}x-google-start-bitrate={}\r\n", type, format.parameters,
-                      format.parameters.empty() ? "" : ";", kStartKbps);
-  if (section.extension_ids.transport_sequence != 0) {
-    text += fmt::format("a=rtcp-fb:{} transport-cc\r\n", type);
-  }
+// With FMT_COMPILE, no format is parsed at run time. Each join makes all members negotiate.
+void append_text(std::string& text, const auto& format, const auto&... arguments) {
+  fmt::format_to(std::back_inserter(text), format, arguments...);
+}
+
+void append_payload(std::string& text, const PayloadFormat& format, const MediaSection& section) {
+  const unsigned type = format.payload_type;
+  append_text(text,
+              FMT_COMPILE("a=rtpmap:{0} {1}\r\na=fmtp:{0} {2}{3}x-google-start-bitrate={4}\r\n"),
+              type, format.codec->rtp_map, format.parameters, format.parameters.empty() ? "" : ";",
+              kStartKbps);
+  if (section.extension_ids.transport_sequence != 0)
+    append_text(text, FMT_COMPILE("a=rtcp-fb:{} transport-cc\r\n"), type);
   if (format.codec->kind == TrackKind::kVideo) {
-    text += fmt::format(
-        "a=rtcp-fb:{0} nack\r\na=rtcp-fb:{0} nack pli\r\na=rtcp-fb:{0} ccm fir\r\n"
-        "a=rtcp-fb:{0} goog-remb\r\n",
-        type);
+    for (const std::string_view feedback : {"nack", "nack pli", "ccm fir", "goog-remb"})
+      append_text(text, FMT_COMPILE("a=rtcp-fb:{} {}\r\n"), type, feedback);
   }
   if (format.rtx_payload_type) {
-    text += fmt::format("a=rtpmap:{0} rtx/{1}\r\na=fmtp:{0} apt={2}\r\n", *format.rtx_payload_type,
-                        format.codec->clock_rate, type);
+    append_text(text, FMT_COMPILE("a=rtpmap:{0} rtx/{1}\r\na=fmtp:{0} apt={2}\r\n"),
+                *format.rtx_payload_type, format.codec->clock_rate, type);
   }
   if (format.red_payload_type) {
-    text += fmt::format("a=rtpmap:{0} red/{1}/2\r\na=fmtp:{0} {2}/{2}\r\n",
-                        *format.red_payload_type, format.codec->clock_rate, type);
+    append_text(text, FMT_COMPILE("a=rtpmap:{0} red/{1}/2\r\na=fmtp:{0} {2}/{2}\r\n"),
+                *format.red_payload_type, format.codec->clock_rate, type);
   }
-  return text;
 }
 
-std::string format_direction(const MediaSection& section, const SectionAnswer& answer) {
+void append_direction(std::string& text, const MediaSection& section, const SectionAnswer& answer) {
   if (answer.send_ssrc) {
     const uint32_t ssrc = *answer.send_ssrc;
-    std::string text = fmt::format(
-        "a=sendonly\r\na=msid:{0} {2}\r\na=ssrc:{1} cname:{0}\r\n", answer.stream_id, ssrc,
-        answer.track_id.empty() ? fmt::format("track-{}", ssrc) : answer.track_id);
-    if (!section.formats.front().rtx_payload_type) return text;
-    return text + fmt::format("a=ssrc:{2} cname:{0}\r\na=ssrc-group:FID {1} {2}\r\n",
-                              answer.stream_id, ssrc, ssrc + 1);
+    append_text(text, FMT_COMPILE("a=sendonly\r\na=msid:{0} {2}\r\na=ssrc:{1} cname:{0}\r\n"),
+                answer.stream_id, ssrc,
+                answer.track_id.empty() ? "track-" + std::to_string(ssrc) : answer.track_id);
+    if (!section.formats.front().rtx_payload_type) return;
+    return append_text(text, FMT_COMPILE("a=ssrc:{2} cname:{0}\r\na=ssrc-group:FID {1} {2}\r\n"),
+                       answer.stream_id, ssrc, ssrc + 1);
   }
-  std::string text = answer.is_receiving ? "a=recvonly\r\n" : "a=inactive\r\n";
+  text += answer.is_receiving ? "a=recvonly\r\n" : "a=inactive\r\n";
   // Chromium removes the layers of an inactive section for good unless the answer repeats them.
-  if (section.rids.empty()) return text;
-  for (const std::string& rid : section.rids) text += fmt::format("a=rid:{} recv\r\n", rid);
-  return text + fmt::format("a=simulcast:recv {}\r\n", fmt::join(section.rids, ";"));
+  if (section.rids.empty()) return;
+  for (const std::string& rid : section.rids)
+    append_text(text, FMT_COMPILE("a=rid:{} recv\r\n"), rid);
+  text += fmt::format("a=simulcast:recv {}\r\n", fmt::join(section.rids, ";"));
 }
 
-std::string format_section(const MediaSection& section, const SectionAnswer& answer,
-                           std::string_view setup) {
+void append_section(std::string& text, const MediaSection& section, const SectionAnswer& answer,
+                    std::string_view setup) {
   if (answer.max_message_size != 0) {
-    return fmt::format(
+    text += fmt::format(
         "m=application 9 {} {}\r\nc=IN IP4 0.0.0.0\r\na=mid:{}\r\na=setup:{}\r\n"
         "a=sctp-port:5000\r\na=max-message-size:{}\r\n",
         section.protocol, section.first_format, section.mid, setup, answer.max_message_size);
+    return;
   }
-  std::vector<int> types;
-  std::string attributes;
-  for (const PayloadFormat& format : section.formats) {
-    // A browser sends the first format.
-    if (format.red_payload_type) types.push_back(*format.red_payload_type);
-    types.push_back(format.payload_type);
-    if (format.rtx_payload_type) types.push_back(*format.rtx_payload_type);
-    attributes += format_payload(format, section);
-    if (answer.is_receiving) break;
-  }
-  std::string format_list = fmt::to_string(fmt::join(types, " "));
-  if (types.empty()) {
-    format_list = section.first_format;
-    attributes = section.first_format_attributes;
-  }
-  if (section.measures_round_trip) attributes += "a=rtcp-xr:rcvr-rtt=all\r\n";
-  // Chromium omits from its later sections any extension that an answer has omitted.
-  for (const ExtensionType& type : kExtensionTypes) {
-    const uint8_t id = section.extension_ids.*type.id;
-    if (id != 0) {
-      attributes += fmt::format("a=extmap:{} {}\r\n", id, type.uri);
+  // A browser sends the first format.
+  const auto formats =
+      std::span(section.formats)
+          .first(std::min(section.formats.size(), answer.is_receiving ? 1 : SIZE_MAX));
+  append_text(text, FMT_COMPILE("m={} 9 {}"), section.media, section.protocol);
+  for (const PayloadFormat& format : formats) {
+    for (const auto& type :
+         {format.red_payload_type, std::optional(format.payload_type), format.rtx_payload_type}) {
+      if (type) append_text(text, FMT_COMPILE(" {}"), *type);
     }
   }
-  return fmt::format(
-      "m={} 9 {} {}\r\nc=IN IP4 0.0.0.0\r\na=mid:{}\r\na=setup:{}\r\n"
-      "a=rtcp-mux\r\na=rtcp-rsize\r\n{}{}",
-      section.media, section.protocol, format_list, section.mid, setup, attributes,
-      format_direction(section, answer));
+  if (formats.empty()) text += ' ' + section.first_format;
+  append_text(text,
+              FMT_COMPILE("\r\nc=IN IP4 0.0.0.0\r\na=mid:{}\r\na=setup:{}\r\n"
+                          "a=rtcp-mux\r\na=rtcp-rsize\r\n"),
+              section.mid, setup);
+  for (const PayloadFormat& format : formats) append_payload(text, format, section);
+  if (formats.empty()) text += section.first_format_attributes;
+  if (section.measures_round_trip) text += "a=rtcp-xr:rcvr-rtt=all\r\n";
+  // Chromium omits from its later sections any extension that an answer has omitted.
+  for (const ExtensionType& type : kExtensionTypes) {
+    if (const uint8_t id = section.extension_ids.*type.id)
+      append_text(text, FMT_COMPILE("a=extmap:{} {}\r\n"), id, type.uri);
+  }
+  append_direction(text, section, answer);
 }
 
 // RFC 8839, section 5.1. Every UDP candidate outranks every TCP one.
@@ -460,7 +462,7 @@ std::string format_answer(const Offer& offer, std::span<const SectionAnswer> ans
       }
       continue;
     }
-    sections += format_section(section, answers[index], is_offer ? "actpass" : role);
+    append_section(sections, section, answers[index], is_offer ? "actpass" : role);
     if (bundle.empty()) sections += format_candidates(transport);
     bundle += ' ' + section.mid;
   }
