@@ -50,17 +50,20 @@ void EventLoop::run_once(TimePoint deadline) {
 }
 
 void EventLoop::post(Callback task) {
-  const std::lock_guard lock(mutex_);
-  if (posted_tasks_.empty()) eventfd_write(wakeup_.get(), 1);
+  std::unique_lock lock(mutex_);
   posted_tasks_.push_back(std::move(task));
+  if (posted_tasks_.size() > 1) return;
+  // The loop's thread can preempt this one at once, and would then have to wait for the mutex.
+  lock.unlock();
+  eventfd_write(wakeup_.get(), 1);
 }
 
 void EventLoop::run_posted_tasks() {
+  eventfd_t value = 0;
+  eventfd_read(wakeup_.get(), &value);
   std::vector<Callback> tasks;
   {
     const std::lock_guard lock(mutex_);
-    eventfd_t value = 0;
-    eventfd_read(wakeup_.get(), &value);
     tasks.swap(posted_tasks_);
   }
   for (const Callback& task : tasks) task();
