@@ -25,6 +25,8 @@ std::shared_ptr<asio::ssl::context> create_tls_context(const TlsOptions& options
   auto context = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_server);
   SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
   context->set_options(SSL_OP_NO_RENEGOTIATION);
+  // Each connection replaces the ticket that it has used, so OpenSSL's second one is a waste.
+  SSL_CTX_set_num_tickets(context->native_handle(), 1);
   // OpenSSL would otherwise prompt on the terminal for the password of an encrypted key.
   context->set_password_callback([](size_t, auto) { return std::string(); });
   try {
