@@ -56,3 +56,49 @@ DTLS flight is no longer followed by a poll job, which together gained about 5%.
 | jemalloc for OpenSSL | Within the noise of a warm loop |
 
 Even the first gives about 5 ms. At 10 ms, 400 joins per second take 4 cores and a burst of 2,000 takes 20, against 240 cores for 200,000 silent browsers (extrapolated), so the idle cost matters more.
+
+## A second attempt
+
+**Goal:** half of 7 to 8 ms. **Missed:** `joins` is unchanged within the noise, and `idle` with TLS takes about 0.9 times as long.
+
+The machine was busy, so both versions ran at once on the same CPUs, which makes `joins` repeat within about 3%. Its figures are a third above those of a quiet one.
+
+| ms per join | Release 0.6.0 | After | Ratios |
+|---|---|---|---|
+| `joins` | 11.07, 11.17, 11.03, 10.01 | 11.03, 10.69, 10.99, 10.12 | 0.96 to 1.01 |
+| `idle` with TLS | 13.32, 13.01, 14.03, 10.83 | 11.62, 11.35, 13.25, 11.44 | 0.87 to 1.06 |
+
+Three pairs with and without only the changes below gave 0.99 to 1.01 for `joins`, and 0.94 to 0.98 for `idle`. Their own gains are from one pair of profiles of `idle`, with 16.5 ms per browser in all:
+
+| Change | Own gain, ms | With a warm cache |
+|---|---|---|
+| Boost.JSON's parser builds the requests | 0.69 to 0.37 | 20 kB of SDP: 159 to 33 µs for the library alone |
+| It also quotes the answer | 0.39 to 0.22 | 54 to 17 µs |
+| An answer is appended to one string, with compiled formats | 0.31 to 0.20 | Chromium's offer for a call of six: 36 to 15 µs, and the same text |
+| One TLS ticket instead of two | 1.72 to 1.57 | |
+| `EventLoop::post` wakes the loop after it has released the mutex | Waits for mutexes in `joins`: 0.27 to 0.01 of 13.8. It gains only where both threads share a CPU. | |
+
+The first three run on the media thread, for both connections of every member at each join: a browser of `idle` gets 4.8 answers.
+
+| Share of the profile afterwards, % | `joins` | `idle`, TLS |
+|---|---|---|
+| Sleeping and waking threads | 19 | 7 |
+| Sends, which on loopback include the receiver's stack | 13 | 11 |
+| DTLS | 20 | 12 |
+| of which OpenSSL 3.0 decodes the browser's certificate | 5 | 3 |
+| TLS handshakes | none | 10 |
+| The member, with its directory and relay sessions | 8 | 11 |
+| JSON; SDP | 4; 3 | 7; 7 |
+| ICE checks | 4 | 3 |
+| Tokens and records | 1 | 1 |
+
+The rows overlap where a step sends. The rest is the HTTP thread, reports and periodic work, in pieces of about 1%.
+
+| Tried | Result |
+|---|---|
+| jemalloc for the whole process; huge pages for the heap; a larger thread cache in glibc | 0.92 to 1.12 times in `joins` and `idle`, with no consistent gain in `joins`. jemalloc gained 7% in two of three pairs of `idle`. |
+| SDP and DTLS steps on the media thread, without the handshake thread | 0.94 to 0.97 times in `joins`. Not kept: that thread [protects the media](gateway-admission.md). |
+
+Huge pages for the code were not tried: the kernel has none for files, and the systemd unit forbids a copy. Nor was a cached HMAC for ICE checks, which is 2% and needs a STUN encoder of our own.
+
+**What stands in the way.** Removing all of DTLS, JSON, SDP and the ICE checks would save 31% of `joins`. Half needs one of the designs above, without a second connection.
