@@ -61,7 +61,7 @@ Even the first gives about 5 ms. At 10 ms, 400 joins per second take 4 cores and
 
 **Goal:** half of 7 to 8 ms. **Missed:** `joins` is unchanged within the noise, and `idle` with TLS takes about 0.9 times as long.
 
-The machine was busy, so both versions ran at once on the same CPUs, which makes `joins` repeat within about 3%. Its figures are a third above those of a quiet one.
+The machine was busy, so both versions ran at once on the same CPUs, which makes `joins` repeat within about 3%. Its figures are about 1.4 times those of a quiet one.
 
 | ms per join | Release 0.6.0 | After | Ratios |
 |---|---|---|---|
@@ -75,7 +75,7 @@ Three pairs with and without only the changes below gave 0.99 to 1.01 for `joins
 | Boost.JSON's parser builds the requests | 0.69 to 0.37 | 20 kB of SDP: 159 to 33 µs for the library alone |
 | It also quotes the answer | 0.39 to 0.22 | 54 to 17 µs |
 | An answer is appended to one string, with compiled formats | 0.31 to 0.20 | Chromium's offer for a call of six: 36 to 15 µs, and the same text |
-| One TLS ticket instead of two | 1.72 to 1.57 | |
+| One TLS ticket instead of two | All of TLS: 1.72 to 1.57, which is near the noise | |
 | `EventLoop::post` wakes the loop after it has released the mutex | Waits for mutexes in `joins`: 0.27 to 0.01 of 13.8. It gains only where both threads share a CPU. | |
 
 The first three run on the media thread, for both connections of every member at each join: a browser of `idle` gets 4.8 answers.
