@@ -12,6 +12,7 @@ namespace listcast::gateway {
 
 GatewayStatus combine_statuses(std::span<const GatewayStatus> statuses) {
   GatewayStatus total = statuses.front();
+  total.thread_count = 1;
   for (const GatewayStatus& status : statuses.subspan(1)) {
     total.member_count += status.member_count;
     total.standby_count += status.standby_count;
@@ -21,15 +22,15 @@ GatewayStatus combine_statuses(std::span<const GatewayStatus> statuses) {
     total.counters += status.counters;
     for (const auto& [code, count] : status.error_counts) total.error_counts[code] += count;
     total.load.utilization += status.load.utilization;
-    total.limit_utilization += status.limit_utilization;
+    // A running mean of equal values is exact, so full threads do not round to below their limit.
+    total.limit_utilization +=
+        (status.limit_utilization - total.limit_utilization) / ++total.thread_count;
     if (!total.overload) total.overload = status.overload;
     total.is_isolated |= status.is_isolated;
     total.admits_joins |= status.admits_joins;
     total.update_time = std::min(total.update_time, status.update_time);
   }
-  total.thread_count = statuses.size();
   total.load = {total.load.utilization * (1.0 / total.thread_count)};
-  total.limit_utilization /= total.thread_count;
   return total;
 }
 

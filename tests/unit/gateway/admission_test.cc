@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 
 #include "gateway/drain_pacer.h"
+#include "gateway/gateway_status.h"
 #include "tests/support/known_issue.h"
 
 namespace listcast::gateway {
@@ -190,6 +191,16 @@ TEST(DrainPacerTest, SendsFiftyNoticesPerSecondUnlessTheTimeoutNeedsMore) {
     }
     EXPECT_NEAR(to_seconds(now - TimePoint{1h}), expected_seconds, 0.15);
   }
+}
+
+TEST(GatewayStatusTest, UtilizationIsTheMeanOfTheThreadsAndExactAtTheLimit) {
+  std::vector<GatewayStatus> statuses;
+  while (statuses.size() < 64) {
+    statuses.push_back({.limit_utilization = 0.85});
+    EXPECT_EQ(combine_statuses(statuses).limit_utilization, 0.85) << statuses.size();
+  }
+  statuses.resize(128);
+  EXPECT_NEAR(combine_statuses(statuses).limit_utilization, 0.425, 1e-9);
 }
 
 }  // namespace
