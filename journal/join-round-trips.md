@@ -60,3 +60,6 @@ Just under half of the joins now take less than 150 ms. The median is the next g
 | No poll | A join in an outage would be unknown instead of refused. A near proposer makes it cheap. |
 
 **Tests.** Both of `DistantReplicaTest` fail without the choice, and the second also without the replica's report.
+
+`scenario.stability.network-dip` depends on any shift of timing. On one commit it failed 2 of 20 seeds with this change (1 and 15), and 2 without it (15 and 18): seed 1 recovered after 11 s instead of 6.
+Later changes to the gateway's holds made seed 1 pass again. That is no repair of its [slow recovery](bug-links-stay-saturated.md#still-open).
