@@ -16,8 +16,8 @@ constexpr size_t kMaxExtraLeaveCount = 256;
 
 std::map<ConnectionTable::Key, ConnectionTable::Entry>::iterator ConnectionTable::find_entry(
     const Connection& connection) {
-  return std::ranges::find(entries_, &connection,
-                           [](const auto& entry) { return entry.second.connection; });
+  const auto entry = entries_by_connection_.find(&connection);
+  return entry != entries_by_connection_.end() ? entry->second : entries_.end();
 }
 
 bool ConnectionTable::has_entry(const Key& key, bool is_leave) const {
@@ -55,7 +55,8 @@ void ConnectionTable::admit_connection(TimePoint now, Connection& connection, co
     incarnation.epoch = std::max(incarnation.epoch, own_entry->second.incarnation.epoch);
   remove_connection(connection);
   if (!is_reserved && !had_entry) check_capacity(key, is_leave);
-  Entry& entry = entries_[key];
+  const auto position = entries_.try_emplace(key).first;
+  Entry& entry = position->second;
   const bool is_same_incarnation = entry.incarnation.call_id == incarnation.call_id &&
                                    entry.incarnation.member_id == incarnation.member_id;
   if (!is_same_incarnation && entry.incarnation.roster_version > incarnation.roster_version) {
@@ -66,7 +67,9 @@ void ConnectionTable::admit_connection(TimePoint now, Connection& connection, co
     throw SignalingError("superseded", "a later attempt has resumed this membership");
   const Entry previous = std::exchange(entry, {&connection, incarnation, is_leave});
   ++counts_->entry_counts[is_leave];
+  entries_by_connection_[&connection] = position;
   if (previous.connection == nullptr) return;
+  entries_by_connection_.erase(previous.connection);
   --counts_->entry_counts[previous.is_leave];
   previous.connection->handle_replacement(now, is_same_incarnation);
 }
@@ -85,6 +88,7 @@ void ConnectionTable::remove_connection(const Connection& connection) {
   if (entry == entries_.end()) return;
   --counts_->entry_counts[entry->second.is_leave];
   entries_.erase(entry);
+  entries_by_connection_.erase(&connection);
 }
 
 }  // namespace listcast::gateway

@@ -81,6 +81,7 @@ class ConnectionTable {
   const size_t max_count_;
   const std::shared_ptr<ConnectionCounts> counts_;
   std::map<Key, Entry> entries_;
+  std::map<const Connection*, std::map<Key, Entry>::iterator> entries_by_connection_;
   std::set<const Connection*> reservations_;
 };
 

@@ -15,6 +15,9 @@ namespace {
 constexpr Duration kMaxPollingGap = 2500us;
 // Of the browsers' socket, within a round.
 constexpr Duration kMinReadInterval = 500us;
+// Of the posted tasks in one round. A busy thread gives them as long as the steps of its last
+// round.
+constexpr Duration kMinTaskTimeout = 10ms;
 constexpr Duration kStatusInterval = 100ms;
 // Holds what the browsers of a full core send in 400 ms. An overflow costs retransmissions, and
 // often keyframes, just when the thread is behind.
@@ -112,7 +115,22 @@ void MediaThread::stop() {
 }
 
 void MediaThread::post_task(std::function<void(GatewayCore&)> task) {
-  loop_.post([this, task = std::move(task)] { task(*core_); });
+  loop_.post(
+      [this, task = std::move(task)]() mutable { waiting_tasks_.push_back(std::move(task)); });
+}
+
+// After a site's loss, hundreds of browsers resume at once. If the thread's other browsers got no
+// datagram meanwhile, they would leave it too.
+void MediaThread::run_tasks(Duration timeout) {
+  if (waiting_tasks_.empty()) return;
+  const TimePoint start_time = io::read_clock();
+  do {
+    const auto task = std::move(waiting_tasks_.front());
+    waiting_tasks_.pop_front();
+    task(*core_);
+  } while (!waiting_tasks_.empty() && io::read_clock() < start_time + timeout);
+  // The next round must not wait for input.
+  if (!waiting_tasks_.empty()) loop_.post([] {});
 }
 
 void MediaThread::post_connection(IceTcpConnection connection) {
@@ -151,6 +169,7 @@ void MediaThread::read_input() {
 
 void MediaThread::run_round() {
   read_input();
+  run_tasks(std::max(kMinTaskTimeout, step_duration_));
   const TimePoint now = io::read_clock();
   const TimePoint busy_time = now - get_idle_duration();
   const Duration previous_duration = busy_time - std::exchange(busy_time_, busy_time);
@@ -167,6 +186,7 @@ void MediaThread::run_round_steps(TimePoint start_time) {
   TimePoint read_time = start_time;
   for (TimePoint now = start_time; core_->run_round_step(now);) {
     now = io::read_clock();
+    step_duration_ = now - start_time;
     if (now < read_time + kMinReadInterval || !core_->is_between_calls() ||
         now > start_time + VideoScheduler::kMaxRoundDuration) {
       continue;

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <deque>
+
 #include "gateway/gateway_core.h"
 #include "gateway/handshake_worker.h"
 #include "gateway/ice_tcp_listener.h"
@@ -73,6 +75,8 @@ class MediaThread final : private Host {
   void configure_socket(io::UdpSocket& socket) const;
   void set_polling(bool is_polling);
   void read_input();
+  // Runs at least one of the waiting tasks, and starts none after `timeout`.
+  void run_tasks(Duration timeout);
   void run_round();
   void run_round_steps(TimePoint start_time);
   void read_socket();
@@ -105,6 +109,9 @@ class MediaThread final : private Host {
   link::SendDropLog send_drops_;
   size_t confirmed_batch_size_ = 0;
   size_t reported_batch_size_ = 0;
+  std::deque<std::function<void(GatewayCore&)>> waiting_tasks_;
+  // Of the latest round.
+  Duration step_duration_{};
   TimePoint round_time_;
   // Whether rounds start at intervals and read `socket_`, which `loop_` then does not watch.
   bool is_polling_ = true;

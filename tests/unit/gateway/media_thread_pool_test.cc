@@ -37,6 +37,27 @@ TEST_F(MediaThreadPoolTest, BoundsTheMessagesThatWaitForABusyThread) {
   pool.visit_threads([&](MediaThread&) { EXPECT_THROW(send_messages(100), std::length_error); });
 }
 
+TEST_F(MediaThreadPoolTest, RoundsContinueDuringABurstOfMessages) {
+  constexpr size_t kTaskCount = 50;
+  MediaThreadPool pool({create_config(SocketAddress::from_ipv4(INADDR_LOOPBACK, 1000))}, 1);
+  std::vector<size_t> indexes;
+  size_t first_round_count = 0;
+  pool.visit_threads([&](MediaThread& thread) {
+    for (size_t index = 0; index < kTaskCount; ++index) {
+      thread.post_task([&, index](GatewayCore&) {
+        if (index == 0) thread.get_loop().post([&] { first_round_count = indexes.size(); });
+        std::this_thread::sleep_for(5ms);
+        indexes.push_back(index);
+      });
+    }
+  });
+  pool.visit_threads([](MediaThread&) {});
+  EXPECT_EQ(indexes.size(), kTaskCount);
+  EXPECT_TRUE(std::ranges::is_sorted(indexes));
+  pool.visit_threads([](MediaThread&) {});
+  EXPECT_LT(first_round_count, kTaskCount);
+}
+
 TEST_F(MediaThreadPoolTest, CountsOverflowsButNotWrongChecksums) {
   const SocketAddress address = SocketAddress::from_ipv4(INADDR_LOOPBACK, 1000);
   const MediaThreadPool pool({create_config(address)}, 1);
