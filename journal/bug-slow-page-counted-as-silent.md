@@ -28,9 +28,9 @@ Two twins: a receiver that had refused a message kept its old start of silence, 
 ## Tests
 
 `AcknowledgesNothingThatAConnectedRecipientLacks`, `RecipientThatConfirmsNothingStallsTheSenderOnce`, `RecipientWhoseGatewayAnswersIsSilentIfItsEndpointIs` and `EndpointThatReadsRepetitionsIsNotGivenUp`.
-The end-to-end test is unchanged. Its harness had a race, which hung one run in about 30: two threads read `rtc-node`'s replies from one pipe, and took each other's. They now hold a lock.
+The end-to-end test is unchanged. Its harness had a race, which hung some runs: two threads read `rtc-node`'s replies from one pipe, and took each other's. They now hold a lock.
 
-Of 56 runs with the fix, 46 passed, and no check found a lost or repeated message. One was that hang. The other nine ended at a load of 147 to 180, on 20 cores, and took twice the usual time.
+Of 56 runs with the fix, 45 passed, and no check found a lost or repeated message. Two, both from before the lock, hung. The other nine ended at a load of 147 to 180, on 20 cores, and took twice the usual time.
 In eight, the SDK got `queue_full` before the checks: it keeps its rate while the slow phases last twice as long, so its backlog reaches 1 MiB. In one, only 13 of the backend's 27 messages were confirmed within their 2 s.
 The code without the fix was not run at that load.
 
