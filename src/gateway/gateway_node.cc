@@ -39,8 +39,6 @@ constexpr size_t kForwardedClosesPerPoll = 10;
 // Huge pages save a loaded gateway about 3% (journal/gateway-event-loop.md).
 constexpr Duration kCollapseInterval = 500ms;
 constexpr double kMinCollapseUtilization = 0.1;
-// One huge page.
-constexpr size_t kMinCollapseGrowth = 2 << 20;
 // A browser loads the page on so many connections, and all that fit the gateway may do so at once.
 // The upper limit bounds the memory of a flood.
 constexpr size_t kHttpConnectionsPerBrowser = 6;
@@ -199,13 +197,8 @@ class GatewayNode {
 
   void collapse_memory(TimePoint now) {
     collapse_time_ = now + kCollapseInterval;
-    if (get_status().load.utilization.total <= kMinCollapseUtilization) return;
-    // The kernel also works for the pages that are huge already.
-    const size_t size = io::read_resident_bytes(getpid());
-    collapsed_size_ = std::min(collapsed_size_, size);
-    if (size < collapsed_size_ + kMinCollapseGrowth) return;
-    io::collapse_resident_memory();
-    collapsed_size_ = io::read_resident_bytes(getpid());
+    if (get_status().load.utilization.total > kMinCollapseUtilization)
+      memory_collapser_.collapse_new_memory();
   }
 
   // These three are thread-safe.
@@ -304,8 +297,7 @@ class GatewayNode {
   // InterfaceSample::confirmed_batch_size and reported_batch_size, as the sockets have them.
   std::pair<size_t, size_t> batch_sizes_;
   TimePoint sample_time_;
-  // The resident bytes after the last collapse, or the fewest since.
-  size_t collapsed_size_ = 0;
+  io::MemoryCollapser memory_collapser_;
   TimePoint collapse_time_;
   // When the main thread, which handles signals and drains, last ran.
   std::atomic<TimePoint> loop_time_ = io::read_clock();

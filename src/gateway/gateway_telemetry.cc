@@ -92,9 +92,13 @@ void GatewayTelemetry::sample_browser(TimePoint now, Browser& browser,
                                      .smoothed_rtt = sample.round_trip_time,
                                      .own_send_drops = send_drops_};
   statistics.peer_silence_report_count = browser.unanswered_round_count;
-  attribution_.sample_link(now, sample.member,
-                           {statistics, is_heard && !is_unanswered, sample.address},
-                           status_.counters);
+  attribution_.sample_link(
+      now, sample.member,
+      {.statistics = statistics,
+       .is_responsive = is_heard && !is_unanswered,
+       .peer_address = sample.address,
+       .extra_gap_delay = std::max(sample.uplink.extra_delay, sample.downlink.extra_delay)},
+      status_.counters);
 }
 
 telemetry::CallSet GatewayTelemetry::collect_browser_calls() const {

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "io/clock.h"
+#include "io/process_resources.h"
 
 namespace listcast::io {
 namespace {
@@ -32,7 +33,7 @@ bool is_nearly_resident(void* range) {
 
 }  // namespace
 
-void collapse_resident_memory() {
+bool collapse_resident_memory() {
   const Duration max_cpu_time = read_thread_cpu_time() + kMaxCollapseDuration;
   std::ifstream mappings("/proc/self/maps");
   for (std::string line; std::getline(mappings, line);) {
@@ -48,11 +49,19 @@ void collapse_resident_memory() {
     for (begin += -begin % kHugePageSize; begin + kHugePageSize <= end; begin += kHugePageSize) {
       void* range = reinterpret_cast<void*>(begin);  // NOLINT(performance-no-int-to-ptr)
       if (!is_nearly_resident(range) || madvise(range, kHugePageSize, MADV_COLLAPSE) != 0) continue;
-      if (read_thread_cpu_time() >= max_cpu_time) return;
+      if (read_thread_cpu_time() >= max_cpu_time) return false;
       // A page takes about 1 ms, for which a forwarding thread on this processor has waited.
       std::this_thread::yield();
     }
   }
+  return true;
+}
+
+void MemoryCollapser::collapse_new_memory() {
+  const size_t size = read_resident_bytes(getpid());
+  collapsed_size_ = std::min(collapsed_size_, size);
+  if (size >= collapsed_size_ + kHugePageSize && collapse_resident_memory())
+    collapsed_size_ = read_resident_bytes(getpid());
 }
 
 }  // namespace listcast::io

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/reorder_allowance.h"
 #include "link/timing.h"
 #include "link/types.h"
 
@@ -11,21 +12,16 @@ namespace listcast::link {
 // Maintains the datagram counts of a session's inbound direction.
 class LossCounter {
  public:
-  // Far above the reordering of real paths, and short against the time to attribute loss.
-  static constexpr Duration kReorderAllowance = 500ms;
+  static constexpr Duration kReorderAllowance = ReorderAllowance::kMinDuration;
 
   // Counts the gap before `counter` as received, because this host has dropped its datagrams.
   static void skip_gap(uint64_t counter, DirectionCounters& counters) {
     counters.received_count += counter - counters.expected_count;
   }
 
-  // A datagram has arrived `delay` after its gap opened. Gaps settle that much later for a while,
-  // because a datagram that is counted as lost stays so.
+  // A datagram has arrived `delay` after its gap opened.
   void handle_reordering(TimePoint now, Duration delay) {
-    const Duration allowance = std::min(delay * 5 / 4, kMaxResultAge);
-    if (allowance <= kReorderAllowance) return;
-    allowance_ = std::max(allowance_, allowance);
-    allowance_reset_time_ = now + kAllowanceResetTimeout;
+    allowance_.handle_reordering(now, delay);
   }
 
   // `counter` belongs to an authentic datagram that is no duplicate.
@@ -45,9 +41,6 @@ class LossCounter {
   }
 
  private:
-  // Longer than the window of a verdict, so that isolated late datagrams never add up to one.
-  static constexpr Duration kAllowanceResetTimeout = 30s;
-
   struct Checkpoint {
     TimePoint time;
     uint64_t expected_count = 0;
@@ -56,8 +49,8 @@ class LossCounter {
   };
 
   void advance_checkpoints(TimePoint now, DirectionCounters& counters) {
-    if (now >= allowance_reset_time_) allowance_ = kReorderAllowance;
-    while (!checkpoints_.empty() && now >= checkpoints_.front().time + allowance_) {
+    while (!checkpoints_.empty() &&
+           now >= checkpoints_.front().time + allowance_.get_duration(now)) {
       counters.lost_count = std::max(counters.lost_count, checkpoints_.front().missing_count);
       settled_count_ = checkpoints_.front().expected_count;
       checkpoints_.erase(checkpoints_.begin());
@@ -72,8 +65,7 @@ class LossCounter {
   TimePoint next_checkpoint_time_ = TimePoint::min();
   // The unsettled ones, oldest first. They are at least kReorderAllowance apart.
   std::vector<Checkpoint> checkpoints_;
-  Duration allowance_ = kReorderAllowance;
-  TimePoint allowance_reset_time_;
+  ReorderAllowance allowance_;
 };
 
 }  // namespace listcast::link

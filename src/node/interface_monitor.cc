@@ -190,12 +190,12 @@ std::optional<int> InterfaceMonitor::find_route_interface(const SocketAddress& p
 
 void InterfaceMonitor::update_routed_interfaces(TimePoint now,
                                                 std::span<const SocketAddress> peers) {
-  for (size_t count = 0; netlink_ && count < std::min(peers.size(), kMaxRouteLookupCount);
-       ++count) {
-    if (const auto index = find_route_interface(peers[next_peer_index_++ % peers.size()])) {
-      route_times_[*index] = now;
-    }
+  if (next_peer_index_ >= peers.size()) next_peer_index_ = 0;
+  const size_t count = std::min(peers.size() - next_peer_index_, kMaxRouteLookupCount);
+  for (const SocketAddress& peer : peers.subspan(next_peer_index_, count)) {
+    if (const auto index = find_route_interface(peer)) route_times_[*index] = now;
   }
+  next_peer_index_ = next_peer_index_ + count == peers.size() ? 0 : next_peer_index_ + count;
   std::erase_if(route_times_,
                 [&](const auto& entry) { return now - entry.second > kRouteTimeout; });
 }
@@ -220,7 +220,7 @@ std::vector<int> InterfaceMonitor::list_used_interfaces() const {
 std::map<int, InterfaceCounters> InterfaceMonitor::read_counters() const {
   std::map<int, InterfaceCounters> interfaces;
   nl_cache* cache = nullptr;
-  if (!netlink_ || rtnl_link_alloc_cache(netlink_.get(), AF_UNSPEC, &cache) != 0) return counters_;
+  if (rtnl_link_alloc_cache(netlink_.get(), AF_UNSPEC, &cache) != 0) return counters_;
   const uint64_t backlog_drop_count = read_backlog_drop_count();
   consume_cache<rtnl_link>(cache, [&](rtnl_link* link) {
     int32_t namespace_id = 0;
@@ -299,6 +299,8 @@ void InterfaceMonitor::match_silent_drops(TimePoint now, uint64_t unconfirmed_ba
 
 InterfaceSample InterfaceMonitor::take_sample(TimePoint now, std::span<const SocketAddress> peers,
                                               uint64_t unconfirmed_batch_count) {
+  // The socket still learns of the drops of a tail-drop queue.
+  if (!netlink_) return {.reported_batch_size = kMaxBatchSize};
   update_routed_interfaces(now, peers);
   const std::map<int, InterfaceCounters> previous_counters =
       std::exchange(counters_, read_counters());

@@ -84,8 +84,10 @@ class InterfaceMonitor {
   // `listen_address` is the source of the route lookups, unless it is a wildcard.
   explicit InterfaceMonitor(const SocketAddress& listen_address);
 
-  // False if netlink is forbidden, in which case every sample is empty.
+  // False if netlink is forbidden, in which case a sample has no counts.
   bool is_available() const { return netlink_ != nullptr; }
+  // Whether the last sample has ended a rotation. Until then, `peers` need not be current.
+  bool has_visited_all_peers() const { return next_peer_index_ == 0; }
   // Looks up the routes to a few of `peers`, in rotation. The first sample is empty.
   // `unconfirmed_batch_count` is the sum of the sockets' take_unconfirmed_batch_count since the
   // previous sample.

@@ -6,7 +6,6 @@
 
 #include "io/clock.h"
 #include "io/cpu_affinity.h"
-#include "io/huge_pages.h"
 
 namespace listcast::node {
 namespace {
@@ -39,7 +38,7 @@ RelayThreadPool::RelayThreadPool(cluster::RelayNode node, relay::RelayConfig con
       balancer_(max_thread_count_) {
   sample_interfaces();
   if (!interface_monitor_.is_available()) {
-    spdlog::warn("netlink is unavailable, so links will be blamed for drops in interface queues");
+    spdlog::warn("netlink is unavailable, so links will be blamed for an interface's silent drops");
   }
   const std::lock_guard lock(mutex_);
   add_thread();
@@ -109,8 +108,9 @@ void RelayThreadPool::sample_interfaces() {
   is_interface_sample_requested_ = false;
   const TimePoint now = io::read_clock();
   telemetry::SharedAttribution& shared = *group_->get_attribution();
+  if (interface_monitor_.has_visited_all_peers()) peer_addresses_ = shared.list_peer_addresses();
   const InterfaceSample sample = interface_monitor_.take_sample(
-      now, shared.list_peer_addresses(), interfaces_.unconfirmed_batch_count.exchange(0));
+      now, peer_addresses_, interfaces_.unconfirmed_batch_count.exchange(0));
   interfaces_.utilization = std::min(sample.utilization, 1.0);
   interfaces_.reported_batch_size = sample.reported_batch_size;
   interfaces_.confirmed_batch_size = sample.confirmed_batch_size;
@@ -118,7 +118,7 @@ void RelayThreadPool::sample_interfaces() {
   sample_idle_cpus(now);
   if (now >= collapse_time_ && is_loaded_.exchange(false)) {
     collapse_time_ = now + kCollapseInterval;
-    io::collapse_resident_memory();
+    memory_collapser_.collapse_new_memory();
   }
   shared.add_interface_drops(now, sample.receive_drop_count, sample.send_drop_count);
   const std::lock_guard lock(shared.mutex);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "io/huge_pages.h"
 #include "node/interface_monitor.h"
 #include "node/relay_thread.h"
 
@@ -40,14 +41,17 @@ class RelayThreadPool {
   const std::function<void()> request_interface_sample_;
   const std::shared_ptr<relay::CoreGroup> group_;
   InterfaceMonitor interface_monitor_;
+  // As of the start of its current rotation.
+  std::vector<SocketAddress> peer_addresses_;
   SendBufferSizer send_buffer_sizer_;
   InterfaceState interfaces_;
   TimePoint idle_sample_time_;
   Duration idle_cpu_time_{};  // At idle_sample_time_
   std::atomic<bool> has_idle_cpu_ = false;
-  // Whether a thread has had work since the last collapse_resident_memory, and the next one's time.
+  // Whether a thread has had work since the last collapse, and the next one's time.
   std::atomic<bool> is_loaded_ = false;
   TimePoint collapse_time_;
+  io::MemoryCollapser memory_collapser_;
   std::atomic<bool> is_interface_sample_requested_ = false;
 
   // Guards the members below and the addition of threads. It is taken before any core's lock.

@@ -128,7 +128,9 @@ std::vector<SocketAddress> Attribution::list_peer_addresses() const {
 }
 
 TimePoint Attribution::get_overload_time(TimePoint now, const LinkIncrement& increment) const {
-  return increment.has_peer_stalled || delay_meter_.follows_stall(now) ? now : overload_time_;
+  const bool is_overloaded =
+      increment.has_peer_stalled || increment.has_own_send_drops || delay_meter_.follows_stall(now);
+  return is_overloaded ? now : overload_time_;
 }
 
 bool Attribution::was_overloaded(TimePoint now, Duration duration) const {
@@ -170,7 +172,8 @@ LinkIncrement Attribution::measure_link(TimePoint now, const Hop& hop, const Lin
   const LinkIncrement increment = meter.add_sample(
       now, sample,
       {drop_counts_[to_integer(get_overflow_reason(hop))], interface_receive_drop_count_},
-      now - gap_delay_ - std::max(round_max_delay_, previous_round_max_delay_));
+      now - gap_delay_ - sample.extra_gap_delay -
+          std::max(round_max_delay_, previous_round_max_delay_));
 
   const HostLoss& loss = increment.host_loss;
   if (const uint64_t count = loss.count_inbound() + loss.count_outbound(); count > 0) {

@@ -223,6 +223,10 @@ LinkIncrement LinkMeter::add_sample(TimePoint now, const LinkSample& sample,
                                                         arrival_time),
                     allowances_.interface_send.claim_gaps(outbound_gaps, outbound.expected_count,
                                                           arrival_time)},
+      .has_own_send_drops =
+          statistics.own_send_drops.datagram_count > previous.own_send_drops.datagram_count ||
+          statistics.own_send_drops.unidentified_batch_count >
+              previous.own_send_drops.unidentified_batch_count,
       .has_peer_stalled = statistics.peer_stall_report_count > previous.peer_stall_report_count,
       .is_unheard = statistics.peer_silence_report_count > previous.peer_silence_report_count};
   if (sample.is_idle) {

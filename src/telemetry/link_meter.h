@@ -26,6 +26,8 @@ struct LinkSample {
   bool is_idle = false;
   // Until this time, a queue or an idle peer explains that no datagram arrives.
   TimePoint peer_deadline = TimePoint::min();
+  // How much later than at other links of the node a gap shows in `statistics`.
+  Duration extra_gap_delay{};
 };
 
 // Missing datagrams that this node has dropped itself.
@@ -52,6 +54,8 @@ struct LinkIncrement {
   // A part of `queue_drop_count`, see link::SessionStatistics.
   uint64_t outage_drop_count = 0;
   HostLoss host_loss;
+  // This node's queues have dropped datagrams that may be the link's. Their gaps show later.
+  bool has_own_send_drops = false;
   // What the peer's feedback has said of itself, and of the direction to it.
   bool has_peer_stalled = false;
   bool is_unheard = false;

@@ -8,6 +8,8 @@ namespace listcast::webrtc {
 void ArrivalLog::add_packet(TimePoint arrival_time, uint16_t transport_sequence) {
   int index = static_cast<int16_t>(transport_sequence - base_sequence_);
   const int distance = index - static_cast<int>(counted_index_);
+  if (distance < 0 || arrival_time < counting_start_time_)
+    loss_.add_late_arrival(arrival_time, transport_sequence);
   if (!std::exchange(has_started_, true) || distance >= kMaxPacketCount ||
       distance < -kMaxReorderCount) {
     base_sequence_ = transport_sequence;
@@ -15,8 +17,6 @@ void ArrivalLog::add_packet(TimePoint arrival_time, uint16_t transport_sequence)
     index = report_index_ = counted_index_ = 0;
   }
   last_arrival_time_ = arrival_time;
-  if (std::cmp_less(index, counted_index_) || arrival_time < counting_start_time_)
-    loss_.add_late_arrival(arrival_time, transport_sequence);
   if (index < 0) return;
   if (index >= std::ssize(times_)) times_.resize(index + 1, kMissing);
   if (times_[index] != kMissing) return;

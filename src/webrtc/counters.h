@@ -6,6 +6,8 @@
 #include <cstdint>
 #include <functional>
 
+#include "base/time.h"
+
 namespace listcast::webrtc {
 
 // Totals over all connections of a thread. Every field is a uint64_t, which operator+= relies on.
@@ -41,6 +43,8 @@ inline Counters& operator+=(Counters& total, const Counters& addend) {
 struct LossCount {
   uint64_t packet_count = 0;
   uint64_t lost_count = 0;
+  // How much later than usual a missing packet counts as lost, because others have arrived late.
+  Duration extra_delay{};
 };
 
 }  // namespace listcast::webrtc

@@ -25,12 +25,30 @@ void LossCounter::add_result(TimePoint now, uint16_t sequence, bool is_missing, 
   }
   ++count_.packet_count;
   recent_ratio_ -= recent_ratio_ / kAveragingCount;
-  while (!missing_packets_.empty() && (now - missing_packets_.front().time >= kReorderAllowance ||
-                                       missing_packets_.size() > kMaxMissingCount)) {
-    if (!missing_packets_.front().is_stream_starting) recent_ratio_ += 1 / kAveragingCount;
-    missing_packets_.pop_front();
+  count_.extra_delay = allowance_.get_duration(now) - kReorderAllowance;
+  if (!missing_packets_.empty()) count_lost_packets(now);
+}
+
+void LossCounter::count_lost_packets(TimePoint now) {
+  const auto is_due = [&](const MissingPacket& packet, Duration age) {
+    return now - packet.time >= age ||
+           (&packet == &missing_packets_.front() && missing_packets_.size() > kMaxMissingCount);
+  };
+  for (auto packet = std::ranges::partition_point(missing_packets_, &MissingPacket::is_counted);
+       packet != missing_packets_.end() && is_due(*packet, allowance_.get_duration(now));
+       ++packet) {
+    packet->is_counted = true;
+    raise_recent_ratio(*packet);
     ++count_.lost_count;
   }
+  while (!missing_packets_.empty() &&
+         is_due(missing_packets_.front(), ReorderAllowance::kMaxDuration)) {
+    missing_packets_.pop_front();
+  }
+}
+
+void LossCounter::raise_recent_ratio(const MissingPacket& packet) {
+  if (!packet.is_stream_starting) recent_ratio_ += 1 / kAveragingCount;
 }
 
 void LossCounter::add_totals(LossCount loss) {
@@ -51,18 +69,23 @@ void LossCounter::add_late_arrival(TimePoint now, uint16_t sequence) {
   const auto packet = std::ranges::partition_point(missing_packets_, [&](const auto& missing) {
     return static_cast<int16_t>(missing.sequence - sequence) < 0;
   });
-  if (packet != missing_packets_.end() && packet->sequence == sequence) {
-    max_reorder_delay_ = std::max(max_reorder_delay_, now - packet->time);
-    missing_packets_.erase(packet);
+  if (packet == missing_packets_.end() || packet->sequence != sequence) return;
+  const Duration delay = now - packet->time;
+  allowance_.handle_reordering(now, delay);
+  if (!packet->is_counted) {
+    max_reorder_delay_ = std::max(max_reorder_delay_, delay);
+    if (delay >= kReorderAllowance) raise_recent_ratio(*packet);
   }
+  missing_packets_.erase(packet);
 }
 
 void LossCounter::add_feedback(TimePoint now, uint8_t feedback_count) {
   const TimePoint previous_time = std::exchange(feedback_time_, now);
   const uint8_t step = feedback_count - std::exchange(feedback_count_, feedback_count);
   if (static_cast<int8_t>(step) <= 1) return;
-  while (!missing_packets_.empty() &&
-         missing_packets_.back().time + max_reorder_delay_ >= previous_time) {
+  const Duration reorder_delay = std::min(max_reorder_delay_, allowance_.get_duration(now));
+  while (!missing_packets_.empty() && !missing_packets_.back().is_counted &&
+         missing_packets_.back().time + reorder_delay >= previous_time) {
     missing_packets_.pop_back();
   }
 }

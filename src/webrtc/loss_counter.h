@@ -6,7 +6,7 @@
 #include <deque>
 #include <optional>
 
-#include "base/time.h"
+#include "base/reorder_allowance.h"
 #include "webrtc/counters.h"
 
 namespace listcast::webrtc {
@@ -15,8 +15,7 @@ namespace listcast::webrtc {
 // once it can no longer be a reordered one.
 class LossCounter {
  public:
-  // Far above the reordering of real paths, and short against the time to attribute loss.
-  static constexpr Duration kReorderAllowance = 500ms;
+  static constexpr Duration kReorderAllowance = ReorderAllowance::kMinDuration;
 
   // Takes the first result of each packet, in the order of `sequence`. A browser also misses the
   // packets of a stream that it has not negotiated, so `ssrc` counts from its first arrival.
@@ -31,7 +30,8 @@ class LossCounter {
   // so the missing packets that can have arrived in its time are forgotten.
   void add_feedback(TimePoint now, uint8_t feedback_count);
   const LossCount& get_count() const { return count_; }
-  // The loss ratio of about the last 1,000 packets, without the losses in a stream's first second.
+  // The share of about the last 1,000 packets that were lost or at least kReorderAllowance late,
+  // without those of a stream's first second.
   double get_recent_ratio() const { return recent_ratio_; }
 
  private:
@@ -40,13 +40,19 @@ class LossCounter {
     uint16_t sequence = 0;
     uint32_t ssrc = 0;
     bool is_stream_starting = false;
+    bool is_counted = false;
   };
+
+  void count_lost_packets(TimePoint now);
+  void raise_recent_ratio(const MissingPacket& packet);
 
   // By SSRC.
   absl::flat_hash_map<uint32_t, TimePoint> first_arrival_times_;
   // Some of its keys, by half their value, which spares most packets its two cache misses.
   std::array<std::optional<uint32_t>, 16> known_ssrcs_;
+  // The counted ones come first. They stay for a while, because their arrival raises `allowance_`.
   std::deque<MissingPacket> missing_packets_;
+  ReorderAllowance allowance_;
   LossCount count_;
   double recent_ratio_ = 0;
   // The longest time from a packet's first result until its late arrival.

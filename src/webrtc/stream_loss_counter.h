@@ -17,6 +17,7 @@ class StreamLossCounter {
     while (!log.is_empty()) log.take_feedback();
     count_.packet_count += log.get_loss().packet_count - previous.packet_count;
     count_.lost_count += log.get_loss().lost_count - previous.lost_count;
+    count_.extra_delay = log.get_loss().extra_delay;
   }
   // See ArrivalLog::restart_log.
   void restart_logs(TimePoint arrival_time) {

@@ -201,7 +201,7 @@ TEST_P(BrowserVerdictTest, KnownIssueDownlinkThatDropsAVideoFromItsStartIsLossy)
   });
 }
 
-TEST_P(BrowserVerdictTest, KnownIssueLatePacketsAreNoLoss) {
+TEST_P(BrowserVerdictTest, LatePacketsAreNoLoss) {
   start_browsers();
   size_t datagram_count = 0;
   drop_datagrams([&](const Datagram& datagram) {
@@ -211,7 +211,7 @@ TEST_P(BrowserVerdictTest, KnownIssueLatePacketsAreNoLoss) {
   });
   sample_for(10s);
   ASSERT_GT(drop_count_, 10);
-  testing::expect_known_issue([&] { EXPECT_THAT(list_verdicts(), IsEmpty()); });
+  EXPECT_THAT(list_verdicts(), IsEmpty());
 }
 
 }  // namespace

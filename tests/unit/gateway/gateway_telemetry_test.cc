@@ -14,6 +14,7 @@ using telemetry::VerdictKind;
 using ::testing::Contains;
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
+using ::testing::Not;
 using ::testing::Pair;
 using ::testing::UnorderedElementsAre;
 
@@ -85,15 +86,23 @@ TEST_F(GatewayTelemetryTest, OverloadCausesNoVerdictOnAHomeLink) {
 }
 
 // The browser's controller sheds video before the interface's drops have settled as gaps.
-TEST_F(GatewayTelemetryTest, KnownIssueFullInterfaceIsNoCongestionOfAHomeLink) {
+TEST_F(GatewayTelemetryTest, FullInterfaceIsNoCongestionOfAHomeLink) {
   gateway.interface_send_drop_count = 1;
   run_rounds(2, [&] { browser.congestion_drop_count += 20; });
   run_rounds(8, [&] {
     browser.congestion_drop_count += 20;
     browser.downlink.lost_count += 10;
   });
-  ASSERT_THAT(list_verdicts(), Contains(Pair(VerdictKind::kLoss, HopType::kRelay)));
-  testing::expect_known_issue([&] { EXPECT_EQ(list_verdicts().size(), 1); });
+  EXPECT_THAT(list_verdicts(), ElementsAre(Pair(VerdictKind::kLoss, HopType::kRelay)));
+}
+
+TEST_F(GatewayTelemetryTest, HostDropsAreNoLossOfALinkWithLatePackets) {
+  browser.uplink.extra_delay = 2500ms;
+  gateway.overflow_count = 15;
+  run_rounds(6);
+  browser.uplink.lost_count = 15;
+  run_rounds(2);
+  EXPECT_THAT(list_verdicts(), Not(Contains(Pair(VerdictKind::kLoss, HopType::kUplink))));
 }
 
 TEST_F(GatewayTelemetryTest, KnownIssueOneHostDropExcusesOnlyOneLossOfALink) {

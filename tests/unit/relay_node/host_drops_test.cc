@@ -1,10 +1,12 @@
 // What a relay learns from the kernel about the datagrams that its host drops or delays.
 #include <linux/filter.h>
+#include <sys/resource.h>
 
 #include "io/clock.h"
 #include "link/format.h"
 #include "node/interface_monitor.h"
 #include "node/relay_socket.h"
+#include "tests/support/known_issue.h"
 #include "tests/support/private_network.h"
 
 namespace listcast::node {
@@ -96,6 +98,42 @@ TEST_F(RelaySocketTest, CountsExactlyItsOwnDropsInATailDropQueue) {
   const InterfaceSample sample = monitor.take_sample(io::read_clock(), peers);
   EXPECT_TRUE(sample.has_send_drops);
   EXPECT_EQ(sample.send_drop_count, 0);
+}
+
+// Its netlink socket cannot be opened.
+InterfaceMonitor create_monitor_without_netlink() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const rlimit no_descriptors{0, limit.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &no_descriptors);
+  InterfaceMonitor monitor({});
+  setrlimit(RLIMIT_NOFILE, &limit);
+  return monitor;
+}
+
+TEST_F(RelaySocketTest, CountsItsDropsInATailDropQueueWithoutNetlink) {
+  add_remote_host();
+  run_command("tc qdisc add dev eth0 root tbf rate 1kbit burst 4000 limit 4000");
+  InterfaceMonitor monitor = create_monitor_without_netlink();
+  ASSERT_FALSE(monitor.is_available());
+  socket->set_queue_drop_reporting(monitor.take_sample(io::read_clock(), {}).reported_batch_size);
+  for (int index = 0; index < 10; ++index) send_datagrams(make_address(2), 3);
+  EXPECT_EQ(socket->take_drop_counts().queue_drop_count, 24);
+}
+
+// The queue splits the batch, and its send succeeds.
+TEST_F(RelaySocketTest, KnownIssueCountsSilentDropsWithoutNetlink) {
+  add_remote_host();
+  run_command("tc qdisc add dev eth0 root tbf rate 1kbit burst 4000 limit 4000");
+  InterfaceMonitor monitor = create_monitor_without_netlink();
+  ASSERT_FALSE(monitor.is_available());
+  const std::array peers{make_address(2)};
+  socket->set_queue_drop_reporting(
+      monitor.take_sample(io::read_clock(), peers).reported_batch_size);
+  send_datagrams(peers[0], 30);
+  const uint64_t drop_count = socket->take_drop_counts().queue_drop_count +
+                              monitor.take_sample(io::read_clock(), peers).send_drop_count;
+  testing::expect_known_issue([&] { EXPECT_GT(drop_count, 0); });
 }
 
 TEST_F(RelaySocketTest, QueueDropsBeforeTheSocketEnablesReportingMayBeItsOwn) {

@@ -28,6 +28,33 @@ TEST(LossCounterTest, ReorderedPacketsOfAnUplinkAreNotLost) {
   EXPECT_EQ(log.get_loss().lost_count, kExpectedLostCount);
 }
 
+TEST(LossCounterTest, RecurringLatePacketsAreNotLostAndHideNoDrop) {
+  constexpr Duration kInterval = 10ms;
+  for (const int delay_count : {70, 120, 230}) {
+    ArrivalLog log;
+    int sequence = 0;
+    const auto count_lost_packets = [&](Duration duration, bool has_delays, bool has_drops) {
+      const uint64_t initial_count = log.get_loss().lost_count;
+      for (const int64_t end = sequence + duration / kInterval; sequence < end; ++sequence) {
+        const TimePoint now(sequence * kInterval);
+        if (!(has_delays && sequence % 50 == 10) && !(has_drops && sequence % 50 == 20))
+          log.add_packet(now, sequence);
+        if (sequence > delay_count && (sequence - delay_count) % 50 == 10)
+          log.add_packet(now, sequence - delay_count);
+        while (!log.is_empty()) log.take_feedback();
+      }
+      return log.get_loss().lost_count - initial_count;
+    };
+    // Only those that settle before the first one arrives.
+    EXPECT_LE(count_lost_packets(3s, true, false), delay_count / 50);
+    EXPECT_EQ(count_lost_packets(60s, true, false), 0);
+    EXPECT_GT(log.get_loss().extra_delay, delay_count * kInterval - 500ms);
+    EXPECT_EQ(count_lost_packets(10s, true, true) + count_lost_packets(3s, true, false), 20);
+    EXPECT_EQ(count_lost_packets(35s, false, false), 0);
+    EXPECT_EQ(count_lost_packets(1s, false, true), 1);
+  }
+}
+
 TEST(LossCounterTest, LateArrivalIsReportedAgainWithItsSuccessors) {
   ArrivalLog log;
   log.add_packet(TimePoint(1ms), 65'534);
