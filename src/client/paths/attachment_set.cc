@@ -18,6 +18,30 @@ SlowRelayDetector::Measurement measure_path(const RelayPath& path) {
       path.get_response_time(), path.is_backlogged(), {statistics.inbound, statistics.outbound}};
 }
 
+// Omits the relays without a session in each site that seems lost as a whole: one of its relays is
+// down, and another one has not answered. It omits none unless some relay works.
+std::vector<PathSummary> omit_spare_relays_of_lost_sites(const std::vector<PathSummary>& paths) {
+  using enum Reachability;
+  const auto works = [](const PathSummary& path) {
+    return path.reachability == kResponsive && path.service < Service::kSlow;
+  };
+  if (std::ranges::none_of(paths, works)) return paths;
+  const auto is_lost = [&](topology::SiteIndex site) {
+    const auto count_paths = [&](Reachability first, Reachability last) {
+      return std::ranges::count_if(paths, [&](const PathSummary& path) {
+        return path.site == site && path.reachability >= first && path.reachability <= last;
+      });
+    };
+    return count_paths(kDown, kDown) > 0 && count_paths(kConnecting, kDown) > 1 &&
+           count_paths(kResponsive, kResponsive) == 0;
+  };
+  std::vector<PathSummary> remaining_paths;
+  std::ranges::copy_if(paths, std::back_inserter(remaining_paths), [&](const PathSummary& path) {
+    return path.reachability != kDetached || !is_lost(path.site);
+  });
+  return remaining_paths;
+}
+
 }  // namespace
 
 AttachmentSet::AttachmentSet(const topology::Topology& topology, const AttachmentOptions& options,
@@ -435,9 +459,12 @@ std::vector<PathSummary> AttachmentSet::summarize_paths(TimePoint now) {
 }
 
 void AttachmentSet::update_sessions(TimePoint now) {
-  std::vector<RelayId> required_relays = list_required_relays(summarize_paths(now));
-  if (now < get_third_relay_time(now) &&
-      get_path(required_relays.back()).find_session() == nullptr &&
+  std::vector<PathSummary> summaries = summarize_paths(now);
+  const bool defers_replacement = now < get_third_relay_time(now);
+  // Their handshakes would be a third of what the site's loss costs a dormant client.
+  if (defers_replacement) summaries = omit_spare_relays_of_lost_sites(summaries);
+  std::vector<RelayId> required_relays = list_required_relays(summaries);
+  if (defers_replacement && get_path(required_relays.back()).find_session() == nullptr &&
       std::ranges::count_if(required_relays, [&](RelayId relay) {
         const RelayPath& path = get_path(relay);
         return !path.is_down() && path.get_service() < Service::kSlow;

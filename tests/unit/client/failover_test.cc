@@ -251,6 +251,50 @@ TEST_P(FailoverTest, MemberWithoutTracksReplacesItsThirdRelayLateUnlessATrackSta
   }
 }
 
+class LargeSiteFailoverTest : public CallFixture {
+ protected:
+  LargeSiteFailoverTest() : CallFixture(/*site_count=*/3, /*first_site_relay_count=*/4) {
+    add_participants(2, 1);
+    join_all();
+    run_for(20s);
+  }
+
+  bool is_in_first_site(std::optional<uint16_t> relay) {
+    return topology_->find_site(get_relay(relay).id) == 0;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, LargeSiteFailoverTest, ::testing::Range(1, 4));
+
+TEST_P(LargeSiteFailoverTest, MemberWithoutTracksSendsLittleToItsLostSite) {
+  size_t datagram_count = 0;
+  network_.filter = [&, route = network_.filter](const testing::MemoryNetwork::Datagram& datagram) {
+    datagram_count += datagram.source == participants_[0].port.address &&
+                      std::any_of(relays_.begin(), relays_.begin() + 4, [&](const Relay& relay) {
+                        return relay.client_port->address == datagram.destination;
+                      });
+    return route(datagram);
+  };
+  kill_site(0);
+  run_for(15s);
+  // Up to 10 s of keepalives, one check with its repetitions, and one probe.
+  EXPECT_LE(datagram_count, 18);
+  EXPECT_FALSE(is_in_first_site(participants_[0].core.get_relays().primary));
+  EXPECT_TRUE(participants_[0].core.get_relays().backup.has_value());
+}
+
+TEST_P(LargeSiteFailoverTest, MemberWithoutTracksFindsItsSitesOtherRelaysLateUnlessATrackStarts) {
+  for (const bool starts_track : {false, true}) {
+    const RelaySelection relays = participants_[0].core.get_relays();
+    for (const auto relay : {relays.primary, relays.backup}) kill_relay(get_relay(relay));
+    run_for(15s);
+    if (starts_track) participants_[1].start_media({});
+    run_for(starts_track ? 2s : 65s);
+    EXPECT_TRUE(is_in_first_site(participants_[0].core.get_relays().primary)) << starts_track;
+    for (const auto relay : {relays.primary, relays.backup}) start_relay(get_relay(relay));
+    run_for(90s);
+  }
+}
+
 TEST_P(FailoverTest, SilentMembersReturnAfterALongOutage) {
   add_participants(2, 1);
   join_all();
