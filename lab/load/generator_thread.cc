@@ -153,7 +153,11 @@ void GeneratorThread::handle_due_datagram(TimePoint now, Datagram& datagram) {
   record_lateness(now - datagram.due_time);
   if (datagram.stage == Datagram::Stage::kBeforeHomeLink) {
     participant.get_network().handle_arrived_datagram(datagram);
-  } else if (modeled_cpu_) {
+    get_delay_line().release_datagram(datagram);
+    // Reading the client's deadline would load its state into the cache.
+    return advance_timer(participant, participant.get_network().get_next_deadline());
+  }
+  if (modeled_cpu_) {
     modeled_cpu_->backlog.push_back(datagram);
   } else {
     participant.handle_datagram(datagram);

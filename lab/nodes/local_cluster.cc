@@ -59,6 +59,10 @@ LocalCluster::LocalCluster(const ClusterLayout& layout, const cluster::Generated
     if (!layout.is_local(node)) continue;
     NodeSettings node_settings = settings;
     if (cpus.dedicated.contains(index)) node_settings.cpus = cpus.dedicated.at(index);
+    if (node.role == NodeRole::kDirectory && !cpus.background.empty()) {
+      node_settings.cpus = cpus.background;
+      node_settings.has_idle_priority = true;
+    }
     if (node.role == NodeRole::kGateway) {
       node_settings.paths.cluster_file = node_directory / (node.name + ".toml");
       cluster::save_cluster_config(node_settings.paths.cluster_file,

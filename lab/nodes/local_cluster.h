@@ -15,6 +15,8 @@ struct NodeCpus {
   std::vector<int> shared;
   // Of the gateways, and of the relays whose site has relay_cores.
   std::map<EndpointIndex, std::vector<int>> dedicated;
+  // Unless this is empty, the directory nodes use only the idle time of these CPUs.
+  std::vector<int> background;
 };
 
 // Writes the cluster and keys files and runs this machine's nodes. The kernel kills them if the

@@ -51,6 +51,7 @@ io::SpawnOptions NodeProcess::describe_process() const {
   if (node_.kind == "gateway")
     std::ranges::copy(settings_.gateway_arguments, std::back_inserter(options.arguments));
   if (node_.kind == "relay") options.nice_increment = settings_.relay_nice_increment;
+  options.has_idle_priority = settings_.has_idle_priority;
   if (node_.kind == "directory" && disk_ && settings_.tracks_unsynced_writes)
     options.environment = disk_->get_tracking_environment();
   return options;

@@ -18,6 +18,7 @@ struct NodeSettings {
   std::vector<int> cpus;
   int relay_nice_increment = 0;
   std::vector<std::string> gateway_arguments;
+  bool has_idle_priority = false;
 };
 
 // A node that runs as a `listcast` child process.

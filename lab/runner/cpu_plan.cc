@@ -168,10 +168,10 @@ CpuPlan create_cpu_plan(const Scenario& scenario, const RunOptions& options,
   // A proxy is mostly idle. A saturated generator thread would starve the nodes on its CPU.
   const bool can_share_proxy_cpus =
       options.pins_threads && has_many_nodes(layout) && can_use_real_time_priority();
-  const size_t generator_sixteenths = !has_many_nodes(layout) ? 9 : can_share_proxy_cpus ? 8 : 7;
+  const size_t generator_cpus_of_32 = !has_many_nodes(layout) ? 18 : can_share_proxy_cpus ? 17 : 14;
   // A dedicated participant machine runs no nodes.
   const size_t generator_limit =
-      machines.is_distributed() ? cpu_count - 1 : cpu_count * generator_sixteenths / 16;
+      machines.is_distributed() ? cpu_count - 1 : cpu_count * generator_cpus_of_32 / 32;
   plan.client_count = participant_share * workload.get_participants().size();
   plan.generator_thread_count = options.generator_thread_count.value_or(round_thread_count(
       participant_share *
@@ -208,6 +208,9 @@ CpuPlan create_cpu_plan(const Scenario& scenario, const RunOptions& options,
     plan.node_cpus.shared.assign(
         cpus.begin(),
         cpus.end() - (can_share_proxy_cpus ? plan.generator_thread_count : thread_count));
+    // A join burst needs more time than hundreds of relays leave on their CPUs, and a relay that
+    // waits makes its clients send more (journal/bug-full-scale-collapse.md).
+    if (has_many_nodes(layout)) plan.node_cpus.background = cpus;
     plan.emulator_cpus.assign(cpus.rbegin(), cpus.rbegin() + thread_count);
   }
   return plan;

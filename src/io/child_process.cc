@@ -47,10 +47,11 @@ struct ExecutionPlan {
   int log_descriptor = -1;
   const cpu_set_t* cpus = nullptr;
   int nice_value = 0;
+  bool has_idle_priority = false;
 };
 
 // Returns only on failure, with errno set.
-void execute_plan(const ExecutionPlan& plan) {
+void execute_plan(const ExecutionPlan& plan, int error_descriptor) {
   if (::prctl(PR_SET_PDEATHSIG, SIGKILL) < 0 || ::getppid() != plan.parent_pid) return;
   // A terminal's SIGINT then reaches only the parent, which decides how its children stop.
   if (::setpgid(0, 0) < 0) return;
@@ -60,7 +61,10 @@ void execute_plan(const ExecutionPlan& plan) {
                                    ::dup2(plan.log_descriptor, STDERR_FILENO) < 0)) {
     return;
   }
-  ::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
+  // execve would resume the parent before it releases these files, so a socket that the parent
+  // closes next would stay bound for as long as this child waits for a CPU.
+  ::close_range(STDERR_FILENO + 1, error_descriptor - 1, 0);
+  ::close_range(std::max(error_descriptor, STDERR_FILENO) + 1, ~0U, 0);
   // Ignored signals survive execve; a shell ignores SIGINT in its background jobs.
   for (const int signal_number : {SIGHUP, SIGINT, SIGPIPE, SIGTERM}) {
     std::signal(signal_number, SIG_DFL);
@@ -68,6 +72,8 @@ void execute_plan(const ExecutionPlan& plan) {
   sigset_t empty_mask;
   ::sigemptyset(&empty_mask);
   ::sigprocmask(SIG_SETMASK, &empty_mask, nullptr);
+  const sched_param parameters{};
+  if (plan.has_idle_priority && ::sched_setscheduler(0, SCHED_IDLE, &parameters) < 0) return;
   ::execve(plan.arguments[0], plan.arguments, plan.environment);
 }
 
@@ -76,7 +82,7 @@ void execute_plan(const ExecutionPlan& plan) {
 [[gnu::noinline]] pid_t start_child(const ExecutionPlan& plan, int error_descriptor) {
   const pid_t pid = ::vfork();
   if (pid != 0) return pid;
-  execute_plan(plan);
+  execute_plan(plan, error_descriptor);
   ::_exit(::write(error_descriptor, &errno, sizeof(errno)) < 0 ? 126 : 127);
 }
 
@@ -108,7 +114,8 @@ ChildProcess::ChildProcess(const SpawnOptions& options) {
                            environment_pointers.data(),
                            log.get(),
                            options.cpus.empty() ? nullptr : &cpus,
-                           ::getpriority(PRIO_PROCESS, 0) + options.nice_increment};
+                           ::getpriority(PRIO_PROCESS, 0) + options.nice_increment,
+                           options.has_idle_priority};
 
   // The child writes errno to this pipe if it fails; a successful execve closes it.
   std::array<int, 2> pipe_ends{};

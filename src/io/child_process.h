@@ -24,6 +24,9 @@ struct SpawnOptions {
   std::vector<int> cpus;
   // Added to the nice value that the child inherits.
   int nice_increment = 0;
+  // SCHED_IDLE: the child gets only the CPU time that other processes leave, and any of them
+  // preempts it at once.
+  bool has_idle_priority = false;
 };
 
 // A child in its own process group, with no blocked signals and no inherited descriptors. The

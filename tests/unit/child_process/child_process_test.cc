@@ -7,7 +7,9 @@
 #include <fstream>
 #include <thread>
 
+#include "io/process_resources.h"
 #include "io/signal_reader.h"
+#include "io/udp_socket.h"
 
 namespace listcast::io {
 namespace {
@@ -58,6 +60,29 @@ TEST_F(ChildProcessTest, DoesNotInheritDescriptors) {
   const FileDescriptor descriptor(::open("/dev/null", O_RDONLY));
   const std::string script = "test -e /proc/$$/fd/" + std::to_string(descriptor.get());
   EXPECT_EQ(ChildProcess(make_script(script)).wait_for_exit(kTimeout), 1);
+}
+
+// execve closes descriptors in ascending order. The socket's comes long after that of the pipe
+// whose end the parent waits for.
+TEST_F(ChildProcessTest, PortIsFreeOnceTheParentHasClosedIt) {
+  const size_t descriptor_count = std::min<size_t>(raise_descriptor_limit() - 100, 10'000);
+  std::vector<FileDescriptor> descriptors;
+  descriptors.reserve(descriptor_count);
+  while (descriptors.size() < descriptor_count) descriptors.emplace_back(::dup(STDERR_FILENO));
+  for (int attempt = 0; attempt < 100; ++attempt) {
+    std::optional<UdpSocket> socket(SocketAddress::from_ipv4(0x7f000001, 0));
+    const SocketAddress address = socket->get_local_address();
+    for (const size_t index : {0, 1}) descriptors[index] = FileDescriptor();
+    const ChildProcess child({.arguments = {"/bin/sleep", "600"}, .nice_increment = 19});
+    socket.reset();
+    for (const size_t index : {0, 1}) descriptors[index] = FileDescriptor(::dup(STDERR_FILENO));
+    ASSERT_NO_THROW(socket.emplace(address)) << "attempt " << attempt;
+  }
+}
+
+TEST_F(ChildProcessTest, RunsAtIdlePriorityOnRequest) {
+  const ChildProcess child({.arguments = {"/bin/sleep", "600"}, .has_idle_priority = true});
+  EXPECT_EQ(::sched_getscheduler(child.get_pid()), SCHED_IDLE);
 }
 
 TEST_F(ChildProcessTest, StopKillsAChildThatIgnoresTheSignal) {
