@@ -18,3 +18,5 @@ Transmit confirmations without netlink have no drop counter to bound them, and a
 
 **Open.** Without netlink, the drops of a device, of an active queue and of a `tbf` that splits a batch stay invisible (`KnownIssueCountsSilentDropsWithoutNetlink`).
 The packets that settle before the first late one arrives still count as lost.
+
+The three first cases pass on real processes, once each. In the first, the gateway's own verdict came after 1.5 s.
