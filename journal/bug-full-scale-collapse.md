@@ -7,7 +7,7 @@
 
 1. **The directory took the relays' CPUs.** In the join burst it needs 5.7 cores, the relays 9 and the proxies 1.4, on 16 CPUs, while the generator left 5 of its 16 idle.
    Relays that wait make their clients duplicate and probe, which saturates the generator.
-2. **A lost site's idle clients kept trying it.** Each sent about 23 datagrams to dead relays, and opened handshakes to the site's third and fourth relay, before it took a backup elsewhere.
+2. **A lost site's idle clients kept trying it.** Each sent about 25 datagrams to dead relays, and opened handshakes to the site's third and fourth relay, before it took a backup elsewhere.
    30,000 clients do that within 5 s, at the generator's peak.
 3. A profile of a sixth of the load was flat otherwise. The kernel has 35% of the generator and 45% of a forwarding thread. X25519 has 11% of the generator and 16% of the directory's main thread in the burst.
 
@@ -16,7 +16,7 @@
 | Change | Its own gain |
 |---|---|
 | The lab runs directory nodes with `SCHED_IDLE` on all CPUs | See the plans below |
-| A client without tracks opens no session to the spare relays of a site that seems lost | 10 instead of 23 datagrams to dead relays, and its backup 1 s sooner (simulated, one client; the site's clients together sent 48% fewer) |
+| A client without tracks opens no session to the spare relays of a site that seems lost | 12 instead of 25 datagrams to dead relays, and its backup 1 s sooner (simulated, one client; the site's clients together sent 47% fewer) |
 | A relay collapses its memory only after growth, and lists its peers once per rotation | Those had about a third of its main thread, and now have 2% (profiles on a busy machine). The totals at full size show no gain. |
 | The generator does not read a client's deadline when a datagram only enters its home link | Not measured alone |
 | 17 instead of 16 generator threads | Not measured alone |
@@ -63,6 +63,7 @@ Of 26 falsely blamed hops that were examined in the real-time runs, all were rel
 |---|---|
 | A first verdict of 2 to 11 `queue_overflow` drops, with starvation recorded | Records expired in a slow relay's queues to clients. The checker accepts only `overload` and `expired` as a starved relay's drops. A kept history at a sixth has such a verdict, of 12 control records, on a relay that was up to 412 ms late. |
 | `expired` drops, mostly thousands, without starvation recorded before the verdict | Not traced. A guess is that the relay slept on a kernel lock behind a real-time thread. |
+| Both reasons over the verdict's whole duration, with starvation recorded | Probably the first kind at its start |
 
 So these verdicts are probably true. The checker was left as it is, because the lab has no independent count of those drops. The 24, 1 and 3 of the last runs were not examined; the first of each was a relay.
 The 71 removals did not recur in 8 finished runs. The exits have [their own entry](bug-port-held-by-child.md).
