@@ -97,6 +97,13 @@ Duration InputQueue::get_hold_duration(TimePoint now) const {
   return has_remote_receivers_ ? policy_.get_transit_duration(now) : policy_.get_duration();
 }
 
+// The relays count one short round for the receiver's gateway, which probably has a similar load.
+Duration InputQueue::get_held_time(TimePoint now) const {
+  if (has_local_receivers_ || datagrams_.get_count() == 0) return 0ns;
+  return now - first_arrival_time_ +
+         std::max(policy_.get_round_interval(now) - kShortRoundInterval, 0ns);
+}
+
 TimePoint InputQueue::handle_timeout(TimePoint now) {
   if (has_local_receivers_) policy_.add_turn(now - deadline_);
   handle_datagrams_(now, datagrams_);

@@ -107,9 +107,7 @@ class InputQueue {
   void add_datagram(TimePoint arrival_time, const IceRoute& route, ByteView datagram);
   // Returns how long the oldest datagram has waited, which the relays deduct from their hold. It is
   // 0 with local receivers, for which they assume the longest hold.
-  Duration get_held_time(TimePoint now) const {
-    return has_local_receivers_ || datagrams_.get_count() == 0 ? 0ns : now - first_arrival_time_;
-  }
+  Duration get_held_time(TimePoint now) const;
 
  private:
   Duration get_hold_duration(TimePoint now) const;

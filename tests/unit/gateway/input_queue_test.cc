@@ -87,6 +87,12 @@ TEST_F(FrameHoldTest, PacketsWaitForTheEndOfTheirFrame) {
   EXPECT_EQ(queue_.get_held_time(TimePoint(13ms)), 0ns);
 }
 
+TEST_F(FrameHoldTest, HeldTimeIncludesTheExcessOfALongRound) {
+  policy_.set_load({.recent_utilization = {.total = 0.3}}, false);
+  add_video(10ms);
+  EXPECT_EQ(queue_.get_held_time(TimePoint(12ms)), 3ms);
+}
+
 TEST_F(FrameHoldTest, AudioEndsTheHold) {
   add_video(10ms);
   queue_.add_datagram(TimePoint(11ms), {}, kMedia);
