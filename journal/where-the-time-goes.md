@@ -96,6 +96,8 @@ under 10,000. Each browser also has two WebSockets, and a process here may have 
 | 5. Does the full size survive, with [fewer heartbeats](quiet-heartbeats.md) and 17% more cores per browser? | 401 machines | Yes, with a median audio gap of 1.9 s. Which of the two changes decided it is unknown. |
 | 6. With a real interface queue that overflows, is [the gateway blamed](bug-gateway-host-drops.md) instead of its links? Do [standbys in a near site](standby-in-another-site.md) and shared directory sessions hold with 25,000 browsers, beside the earlier code on the same machines? One machine has no such queue, and holds under 10,000. | 54 machines, an eighth of the target | [Mostly](#an-eighth-before-and-after). Too few queues overflowed to decide the first part. |
 | 7. Does the release keep P1, P3, P4 and P7 at the target's size, and does its monitor answer there? An eighth has a sixth of the relays, and too few overflowing machines. | 401 machines. The eighth's were up to 70% busy at the loss, so only the directory and the monitor get fewer cores. | [As above](#the-table-full-size): P1, P3 and P4 held, and the monitor answered in every 2 s. P7 was nearly kept. |
+| 8. Do the changes to joins, failover and overload shorten a site's loss beside release 0.6.0 on the same machines, and is the code ready for the full size? One machine holds under 10,000 browsers, and has no slow machines or tunnels. | 54 machines, an eighth | |
+| 9. Where does the time go at full size after those changes, and which part of the tail is the product's? | 401 machines | |
 
 ### An eighth, before and after
 
