@@ -421,7 +421,7 @@ int64_t CallRecord::add_event(CallEvent::Type type, const Member* member, int64_
     event.set_display_name(member->profile.name);
     event.set_member_kind(to_integer(member->kind));
     event.set_has_unique_sid(std::ranges::any_of(value_.members(), [&](const auto& secret) {
-      return MemberId{secret.member_id()} == member->id && secret.token_hash() != 0;
+      return MemberId{secret.member_id()} == member->id && secret.has_unique_sid();
     }));
   }
   if (records_events_) *value_.add_events() = std::move(event);

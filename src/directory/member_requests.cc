@@ -106,6 +106,7 @@ OperationResult CallRecord::apply_join(const Operation& operation) {
   *secret.mutable_token() = token;
   secret.set_token_key(operation.token_key);
   secret.set_token_hash(operation.token_hash);
+  secret.set_has_unique_sid(true);
   secret.set_join_ms(add_event(CallEvent::Type::kMemberJoined, &member));
   if (starts_call) value_.set_start_ms(secret.join_ms());
   return {.status = Status::kSaved, .is_change = true};

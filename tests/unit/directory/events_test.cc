@@ -149,6 +149,34 @@ class EventsTest : public RestoreFixture {
   std::map<size_t, size_t> request_counts_;
 };
 
+TEST_F(EventsTest, MemberOfAnEarlierReleaseKeepsItsSidAfterATokenRefresh) {
+  start_cluster(1);
+  TestClient& earlier = join("alice");
+  kill_node(0);
+  // As release 0.6.0 stored the member.
+  std::string& bytes = nodes[0].disk.entries.at("call/call");
+  proto::StoredRegister stored;
+  proto::CallValue value;
+  ASSERT_TRUE(stored.ParseFromString(bytes) && value.ParseFromString(stored.value()));
+  value.mutable_members(0)->clear_token_hash();
+  value.mutable_members(0)->clear_has_unique_sid();
+  stored.set_value(value.SerializeAsString());
+  bytes = stored.SerializeAsString();
+  start_node(0);
+  run_for(5s);
+  TestClient& later = join("bob");
+  const RequestId refresh_id = earlier.core->refresh_token(network.now, make_token("alice"));
+  ASSERT_EQ(wait_for_result(earlier, refresh_id, true).outcome, Outcome::kSaved);
+  leave(earlier);
+  leave(later);
+  run_for(5s);
+  std::vector<bool> sid_forms;
+  for (const auto& [key, event] : events) {
+    if (event.type == Type::kMemberLeft) sid_forms.push_back(event.has_unique_sid);
+  }
+  EXPECT_THAT(sid_forms, ElementsAre(false, true));
+}
+
 TEST_F(EventsTest, FastClockDuringOneCallDatesNoLaterCallOfItsName) {
   start_cluster(1);
   TestClient& earlier = join("earlier");
