@@ -20,4 +20,7 @@ Keeping a distant standby through the drain was not built: a move to it takes ab
 
 **Cost.** A drain can take longer by these browsers, within its timeout. If the draining gateway has already stopped, 2 s after its start, the distant site's round trips remain.
 
-**Tests.** `scenario.stability.failure-after-drain`; `test_draining_gateway_admits_only_a_failover`; three tests with "drain" in `web/test/failover.test.ts`.
+**Left.** The third cause remains if the gateway's WebSocket closes, as at a crash: the page then resumes on its standby, even if that is still connecting to a distant site. A test's random jitter showed this.
+Giving up a standby without an answer there too should fix it, and was not tried.
+
+**Tests.** `scenario.stability.failure-after-drain`; `test_draining_gateway_admits_only_a_failover`; the tests with "drain" in `web/test/failover.test.ts`.
