@@ -56,6 +56,8 @@ Both versions ran at once on the same CPUs. This version includes the longer rou
 In calls of three and 12, p99 is about 1 ms higher. Presumably the relay had long rounds on its shared CPU, and the frame's hold adds to those. A packet's median delay was mostly 0.5 to 1 ms higher,
 and the memory per browser up to 2.5%, which was not traced. Sixteen spanning calls of the reference traffic had 1.03, 1.06 and 1.05 times the participants per server core.
 
+`reference-webrtc.json` with 20 calls on six gateways and `reference.json` with 36 calls, both with their faults, were valid and passed every check, in one run each.
+
 ## The relay has not become slower
 
 Unpaired runs of `reference.json` had suggested that the fixes for overload cost 5%. Ten pairs at once, with 36 calls on three relays, gave a median of 0.995 times the participants per core (0.939 to 1.011),
@@ -63,7 +65,8 @@ and the same datagrams. A profile of four pairs had 23,983 samples in the relay'
 
 ## What stands in the way of 85 browsers per core
 
-It needs 30% less CPU time than 60 do, and these changes give 3 to 7% in calls of six and three. No capacity was measured: a trial with 60 per gateway needs 12 quiet CPUs.
+It needs 30% less CPU time than 60 do, and these changes give 3 to 7% in calls of six and three. No capacity was measured: a trial with 60 per gateway needs 12 quiet CPUs, and all six
+attempts were invalid, because the generator was at least 12 ms late.
 
 - **A batch per hold.** Five senders make a batch due every 5 to 6 ms. Each costs a read, a prefetch and 1.4 sends to the browser, about 45% of the profile together, and only a longer hold makes them rarer.
 - **The holds add up.** What the sender's gateway saves with a longer one, the receiver's spends.
