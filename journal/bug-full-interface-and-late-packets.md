@@ -1,4 +1,4 @@
-# V64: healthy links were blamed for a gateway's full interface, and for late packets
+# V64 (partly open): healthy links were blamed for a gateway's full interface, and for late packets
 
 **Found by** an independent tester on real processes (also J20 and J39).
 
@@ -17,6 +17,8 @@ Transmit confirmations without netlink have no drop counter to bound them, and a
 **Cost.** For 30 s after a late packet, a browser's real loss is counted up to 2.5 s later. While an interface drops packets, a home link's new congestion is not listed.
 
 **Open.** Without netlink, the drops of a device, of an active queue and of a `tbf` that splits a batch stay invisible (`KnownIssueCountsSilentDropsWithoutNetlink`).
-The packets that settle before the first late one arrives still count as lost.
+The packets that settle before the first late one arrives still count as lost, and two can make a verdict (`KnownIssueFirstLatePacketsAreNotLost`).
+A fixed allowance of 3 s would end that, and delay every `loss` verdict of a browser by 2.5 s; it was not tried.
 
-The three first cases pass on real processes, once each. In the first, the gateway's own verdict came after 1.5 s.
+On real processes, both first cases of the full interface passed twice, and the gateway's own verdict came after 1.5 to 2 s.
+**That of the late packets passed once and failed once.** It delays packets at random, so the open part is the likely cause; that run was not traced.

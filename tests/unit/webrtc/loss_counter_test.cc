@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "tests/support/known_issue.h"
 #include "webrtc/arrival_log.h"
 #include "webrtc/downlink.h"
 
@@ -53,6 +54,20 @@ TEST(LossCounterTest, RecurringLatePacketsAreNotLostAndHideNoDrop) {
     EXPECT_EQ(count_lost_packets(35s, false, false), 0);
     EXPECT_EQ(count_lost_packets(1s, false, true), 1);
   }
+}
+
+// Two lost packets can make a verdict, and both settle before the first one arrives.
+TEST(LossCounterTest, KnownIssueFirstLatePacketsAreNotLost) {
+  ArrivalLog log;
+  for (int sequence = 0; sequence < 500; ++sequence) {
+    const TimePoint now(sequence * 10ms);
+    if (sequence != 100 && sequence != 110) log.add_packet(now, sequence);
+    if (sequence == 180 || sequence == 190) log.add_packet(now, sequence - 80);
+    while (!log.is_empty()) log.take_feedback();
+  }
+  ASSERT_EQ(log.get_loss().packet_count, 500);
+  ASSERT_LE(log.get_loss().lost_count, 2);
+  testing::expect_known_issue([&] { EXPECT_EQ(log.get_loss().lost_count, 0); });
 }
 
 TEST(LossCounterTest, LateArrivalIsReportedAgainWithItsSuccessors) {
