@@ -179,9 +179,43 @@ The four bold cases again, 0.5.0 / `9603a608`, side by side on six CPUs of a lig
 Three differences did not recur. **With Wi-Fi at both ends, the video buffer was higher in both series**: 69, 71 and 76 ms against 89, 120 and 77. Frames arrive no later, also at p99 (143 against 136 ms), so the cause is not a queue in the
 gateway. It was not traced.
 
+## After release 0.6.0
+
+Commit `d6609abc` has [longer rounds](gateway-long-rounds.md), [shared ticks](gateway-tick-phases.md) and the [frame hold](frame-hold.md). All runs are on six CPUs of the busy machine, whose load average was 45 to 130. [performance.md](../docs/performance.md#browsers) has the paired ratios. Memory per browser differed by at most 6% in those pairs, in both directions.
+
+| Alternated, 4 s | 0.6.0: µs per delivered packet | p99, ms | `d6609abc`: µs | p99, ms |
+|---|---|---|---|---|
+| 150 browsers | 4.7, 4.8, 4.8 | 7.2, 7.4, 7.3 | 4.9, 4.8, 4.6 | 7.3, 7.3, 7.0 |
+| 174 browsers | 4.8, 4.4, 4.2 | 8.4, 7.6, 7.8 | 4.7, 5.0, 4.6 | 8.1, 9.7, 8.2 |
+
+All twelve passed, so **150 browsers are this processor's gain, and not the code's**. The same load cost up to twice as much in other minutes, and alternated runs resolve no difference of 5%. mediasoup was not run.
+
+`reference-webrtc.json` itself needs the whole machine and was not run. Its participants per server core, against 0.6.0:
+
+| Copy | Ratio |
+|---|---|
+| A quarter, alternated, valid runs of the four last builds | 1.10, 1.02, 1.06, 1.03, 1.06, 1.08, 1.09, and 1.01 with `d6609abc` |
+| 13 calls on three gateways, both versions at once, `d6609abc` | 1.055 and 1.046; four invalid pairs had 1.02 to 1.05 |
+
+The second valid pair had an added delay of 32 ms at p99 against 13, above the check's 20; the first had 8.1 against 8.0. That was not traced: three repetitions were invalid, with 30 to 290 ms in both versions. A quarter with the relay's and the gateway's failure was valid and passed every check.
+
+| Change to a packet's path | Paired CPU time |
+|---|---|
+| Kept, of a bundle: a timer heap without pointers, routes compared without `memcmp`, no hash lookup per feedback result, a prefetch of the held datagrams, one line per reported packet, larger inline lists | The bundle: 0.986 (0.958 to 0.994, eight pairs). In paired profiles, the kept parts save 0.2 to 0.4% each. |
+| Not kept, of that bundle: a guess of the SRTP window's index, a search without branches, prefetches of the queues' ends | The stalls moved to other instructions. |
+| One `sendmmsg` per turn, with one more copy | 1.008, 0.975, 0.997 |
+| Profile-guided and link-time optimization of 53 files, with 18 browsers | 1.007. The profile's use was not verified. |
+| Prefetching the next call's working set between this call's sends | 1.012, 1.019 |
+| Real loads; prefetches for writing; into the second level; none | 1.004; 0.997; 1.05; 1.08 |
+| Huge pages from the start, and a larger allocator cache | 1.006 |
+
+A program file that the linker has written ran 2% slower than its copy, so both sides of a pair have to be copies.
+
 ## What stands in the way
 
+- **A goal of 1.3 times needs 23% less time**, and sending, receiving and AES-GCM are about half of a light gateway's. About 17% is per send. A browser gets 1.6 sends per turn, because half of the turns have two audio packets, of which only one can end the video's batch. Fewer turns would be a longer hold, and padding audio to the size of video would add 5% of the bytes (computed).
+- **A history per call** would replace work of under 6% of the profile, and save perhaps half of it (estimated). It was not built.
 - **The kernel's half.** A batch has one size and one short last packet, so a browser takes 240 sends per second, and each datagram is segmented and queued on loopback.
-- **Our third is flat, and waits for memory.** No function but the prefetch has over 1.1%, and profile-guided optimization gains 3%. The next step would be one history and feedback log per call instead of per receiver. It was not tried.
+- **Our third is flat, and waits for memory.** No function but the prefetch has over 1.1%, and profile-guided optimization gains 3%.
 - **One browser per call** pays a second cipher, a read per batch, and about 190 sends per second to its relay (computed). A millisecond of hold buys 4% wherever it is, and the limit of 10 ms is spent. One socket and one session per thread
   and relay would batch across calls. Relays assign sessions to their threads by call, so that needs a new protocol.

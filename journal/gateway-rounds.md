@@ -13,6 +13,8 @@ milliseconds, so a call's turn was late by 0.5 ms on average. And in a profile w
 | Above | At whole milliseconds. The thread reads the browsers' socket itself, and epoll watches it only after 2.5 ms without input. |
 | Above 60% | At half milliseconds |
 
+A light thread later got [rounds of 2 ms](gateway-long-rounds.md).
+
 | Change | Own effect |
 |---|---|
 | Rounds at whole milliseconds | The median delay of a local call fell by 0.3 ms. Its CPU time was only measured with the [smaller working set](gateway-working-set.md#a-smaller-set). |
