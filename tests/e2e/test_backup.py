@@ -16,6 +16,7 @@ import pytest
 
 import listcast
 from harness.local_cluster import LISTCAST, Cluster, run_listcast, start_process, wait_until
+from known_issue import check_correct_behavior, mark_known_issue
 
 # Five nodes hold three replicas per shard, so a loss of two disks stops only some shards.
 NODES = [f"site-{index}-directory-0" for index in range(5)]
@@ -145,7 +146,10 @@ def test_backup_beside_a_dead_node_restores_a_total_loss(directory, context, tmp
             listcast.Client(context, token).join().wait()
 
 
-def test_restore_of_a_file_keeps_the_later_kicks_of_the_remaining_disk(make_cluster, tmp_path):
+@pytest.mark.parametrize("has_total_loss", [
+    False, pytest.param(True, marks=mark_known_issue("the disk has another directory id"))])
+def test_restore_of_a_file_keeps_the_later_kicks_of_the_remaining_disk(
+        make_cluster, tmp_path, has_total_loss):
     cluster = make_cluster(site_count=1, replica_count=3)
     cluster.start_all()
     names = list(cluster.read_nodes("directory"))
@@ -156,6 +160,9 @@ def test_restore_of_a_file_keeps_the_later_kicks_of_the_remaining_disk(make_clus
         for client in clients:
             client.join().wait()
         cluster.run_command("directory", "backup", backup)
+        if has_total_loss:
+            replace_disks(cluster, names)
+            cluster.run_command("directory", "restore", backup, "--keep-members", cwd=tmp_path)
         # The first node is then in the kick's majority.
         cluster.stop_node(names[2], signal.SIGKILL)
         cluster.run_command("call", "kick", "demo", "eve")
@@ -165,7 +172,7 @@ def test_restore_of_a_file_keeps_the_later_kicks_of_the_remaining_disk(make_clus
         start_nodes(cluster, names[1:])
         cluster.run_command("directory", "restore", backup, "--keep-members", cwd=tmp_path)
         members = cluster.run_json("call", "show", "demo")["members"]
-        assert [member["identity"] for member in members] == ["ann"]
+        check_correct_behavior([member["identity"] for member in members] == ["ann"])
         with pytest.raises(listcast.ListcastError, match="kick"):
             listcast.Client(context, tokens[1]).join().wait()
 

@@ -31,6 +31,15 @@ class MemoryBrowser final : private browser::Network, private browser::SessionLi
   }
   ~MemoryBrowser() override { timer_port_.is_stopped = true; }
 
+  // Stops its timers, and with them its media, its WebSocket reads and its failovers.
+  void stop_timers() { timer_port_.is_stopped = true; }
+  // Ends its WebSockets without a close frame, as the kernel does for a killed process.
+  void abort_websockets() {
+    for (const std::weak_ptr<MemoryWebSocket>& entry : websockets_) {
+      if (const auto websocket = entry.lock()) websocket->close();
+    }
+  }
+
   uint32_t member_id = 0;
   // Of the active connection.
   std::string gateway_url;
@@ -80,7 +89,9 @@ class MemoryBrowser final : private browser::Network, private browser::SessionLi
   };
 
   std::unique_ptr<browser::WebSocket> open_websocket(const std::string& url) override {
-    return std::make_unique<WebSocketEnd>(find_gateway_(url).open_websocket());
+    std::shared_ptr<MemoryWebSocket> websocket = find_gateway_(url).open_websocket();
+    websockets_.push_back(websocket);
+    return std::make_unique<WebSocketEnd>(std::move(websocket));
   }
 
   std::unique_ptr<browser::UdpPort> open_udp_port() override {
@@ -117,6 +128,7 @@ class MemoryBrowser final : private browser::Network, private browser::SessionLi
   MemoryNetwork& network_;
   MemoryNetwork::Port& timer_port_;
   const GatewayFinder find_gateway_;
+  std::vector<std::weak_ptr<MemoryWebSocket>> websockets_;
   uint16_t last_port_ = 50'000;
   TimePoint frame_time_;
   bool needs_keyframe_ = true;

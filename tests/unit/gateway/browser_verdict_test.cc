@@ -184,6 +184,22 @@ TEST_P(BrowserVerdictTest, BrowsersThatLeaveDoNotCutOffTheirGateway) {
   EXPECT_THAT(list_verdicts(), IsEmpty());
 }
 
+TEST_P(BrowserVerdictTest, KnownIssueBrowsersThatHangAndAreKilledDoNotCutOffTheirGateway) {
+  start_browsers();
+  for (MemoryBrowser& browser : browsers_) browser.stop_timers();
+  drop_datagrams(
+      [](const Datagram& datagram) { return datagram.source.get_ipv4() >= kFirstBrowserHost; });
+  sample_for(1s);
+  for (MemoryBrowser& browser : browsers_) browser.abort_websockets();
+  sample_for(kAttributionTimeout);
+  for (testing::MemoryGateway& gateway : gateways_)
+    ASSERT_EQ(gateway.get_core().get_status().member_count, 0);
+  testing::expect_known_issue([&] {
+    EXPECT_EQ(list_verdicts().count({VerdictKind::kUnreachable, HopType::kAllHomeLinks}), 0);
+    EXPECT_FALSE(telemetries_[0].get_status().is_cut_off_from_browsers);
+  });
+}
+
 TEST_P(BrowserVerdictTest, KnownIssueDownlinkThatDropsAVideoFromItsStartIsLossy) {
   // Only RTP packets of video are that large.
   drop_datagrams([](const Datagram& datagram) {

@@ -80,26 +80,37 @@ TEST_P(StalledWebSocketTest, KnownIssueKickIsReportedAfterTheDirectoryHasForgott
   testing::expect_known_issue([&] { EXPECT_EQ(code, "removed"); });
 }
 
-TEST_P(StalledWebSocketTest, LiftedMuteThatThePageHasNotSeenLeavesItsCameraOff) {
-  client::Participant& receiver = add_participant(0);
-  receiver.core.join(now());
-  auto apply_participants = [&, version = 0](const json& muted_labels) mutable {
-    send_message(websocket_, {{"type", "state"},
-                              {"version", ++version},
-                              {"roster_version",
-                               find_last_message(websocket_, "participants").at("roster_version")},
-                              {"muted_labels", muted_labels}});
-  };
-  apply_participants(json::array());
-  send_message(websocket_, {{"type", "offer"},
-                            {"sdp", testing::kWebRtcOffer},
-                            {"subscriptions", json::array()},
-                            {"publications", {{{"mid", "0"}, {"label", "camera"}}}}});
-  ASSERT_EQ(find_last_message(websocket_, "error"), nullptr);
-  const auto is_muted_after = [&](const directory::MemberUpdate& update) {
+// The page publishes a camera, which another member observes.
+class UnseenMuteTest : public StalledWebSocketTest {
+ protected:
+  UnseenMuteTest() { receiver_.core.join(now()); }
+
+  // Sends the state of a page that has read all reports on `websocket`.
+  void apply_participants(const WebSocket& websocket, const json& muted_labels = json::array()) {
+    send_message(websocket, {{"type", "state"},
+                             {"version", ++state_version_},
+                             {"roster_version",
+                              find_last_message(websocket, "participants").at("roster_version")},
+                             {"muted_labels", muted_labels}});
+  }
+
+  void publish_camera(const WebSocket& websocket) {
+    apply_participants(websocket);
+    send_message(websocket, {{"type", "offer"},
+                             {"sdp", testing::kWebRtcOffer},
+                             {"subscriptions", json::array()},
+                             {"publications", {{{"mid", "0"}, {"label", "camera"}}}}});
+    ASSERT_EQ(find_last_message(websocket, "error"), nullptr);
+  }
+
+  bool is_muted() const {
+    return receiver_.track_events.at(receiver_.track_events.size() - 1).second.is_muted;
+  }
+
+  bool is_muted_after(const directory::MemberUpdate& update) {
     replica_->submit_admin_request(now(),
                                    {directory::AdminRequest::Action::kUpdateMember,
-                                    receiver.core.get_call_name(),
+                                    receiver_.core.get_call_name(),
                                     "ann",
                                     {update}},
                                    [](const directory::AdminResult& result) {
@@ -107,19 +118,44 @@ TEST_P(StalledWebSocketTest, LiftedMuteThatThePageHasNotSeenLeavesItsCameraOff) 
                                                directory::AdminResult::Status::kSaved);
                                    });
     run_for(1s);
-    return receiver.track_events.at(receiver.track_events.size() - 1).second.is_muted;
-  };
+    return is_muted();
+  }
+
+  client::Participant& receiver_ = add_participant(0);
+  int state_version_ = 0;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, UnseenMuteTest, ::testing::Values(1));
+
+TEST_P(UnseenMuteTest, LiftedMuteThatThePageHasNotSeenLeavesItsCameraOff) {
+  publish_camera(websocket_);
   ASSERT_TRUE(is_muted_after({.muted_sources = to_mask(TrackSource::kCamera)}));
   EXPECT_TRUE(is_muted_after({.unmuted_sources = kAllSources}));
   ASSERT_FALSE(websocket_->is_closed);
   // The page may read only the last report.
   EXPECT_EQ(find_last_message(websocket_, "participants")["muted_sources"],
             json::array({"camera"}));
-  apply_participants(json::array({"camera"}));
+  apply_participants(websocket_, json::array({"camera"}));
   EXPECT_FALSE(find_last_message(websocket_, "participants").contains("muted_sources"));
-  EXPECT_TRUE(receiver.track_events.back().second.is_muted);
-  apply_participants(json::array());
-  EXPECT_FALSE(receiver.track_events.back().second.is_muted);
+  EXPECT_TRUE(is_muted());
+  apply_participants(websocket_);
+  EXPECT_FALSE(is_muted());
+}
+
+TEST_P(UnseenMuteTest, KnownIssueLiftedMuteThatThePageHasNotSeenOutlastsItsGateway) {
+  publish_camera(websocket_);
+  const json record = find_last_message(websocket_, "resumption").at("record");
+  ASSERT_TRUE(is_muted_after({.muted_sources = to_mask(TrackSource::kCamera)}));
+  ASSERT_TRUE(is_muted_after({.unmuted_sources = kAllSources}));
+  gateways_[0].kill();
+  const WebSocket next_websocket = gateways_[1].open_websocket();
+  send_message(next_websocket, {{"type", "resume"}, {"record", record}});
+  ASSERT_FALSE(find_last_message(next_websocket, "joined").is_null());
+  // A page turns off the devices of these sources.
+  const bool has_learned_mute =
+      find_last_message(next_websocket, "participants").contains("muted_sources");
+  publish_camera(next_websocket);
+  testing::expect_known_issue([&] { EXPECT_TRUE(has_learned_mute || is_muted()); });
 }
 
 }  // namespace
