@@ -61,6 +61,8 @@ Route advertisements have a third list, which release 0.6.0 ignores.
 
 ## Still open
 
+[A later fix](bug-shared-bottleneck.md) covers the first item.
+
 - One FIFO for everything at 85% (`scenario.stability.network-dip.85-percent`). First copies of state messages remain the largest part. Clients change their relays 40 times per second although all paths share the queue,
   and members that have moved to another site raise the traffic between sites by half until they return. Stopping those moves is the likely fix.
 - The simulated gateway still has no CPU cost, and its WebSocket no bandwidth. So release 0.6.0 recovers from V54 within 15 s in the simulator, and not on real processes.

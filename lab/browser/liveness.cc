@@ -7,6 +7,8 @@ namespace listcast::browser {
 namespace {
 
 constexpr Duration kSilenceTimeout = 375ms;
+constexpr Duration kMinGapDuration = 275ms;
+constexpr size_t kMinSteadyTickCount = 4;
 constexpr Duration kRunningGatewayTimeout = 750ms;
 constexpr Duration kInterruptionTimeout = 1s;
 constexpr Duration kHandshakeTimeout = 2s;
@@ -29,6 +31,8 @@ constexpr Duration kMaxMoveDelay = 30s;
 
 void Liveness::add_sample(TimePoint now, bool has_received, bool has_sent, bool has_sent_media) {
   if (has_sent_media) media_send_times_ = {media_send_times_[1], media_send_times_[2], now};
+  if (has_received && is_established && now - media_time >= kMinGapDuration) loss_time = now;
+  (receive_ticks_ <<= 1)[0] = has_received && is_established;
   if (has_received) media_time = now;
   if (has_sent) send_times_.push_back(now);
   if (send_times_.size() > kMaxUnheardTickCount) send_times_.pop_front();
@@ -37,6 +41,7 @@ void Liveness::add_sample(TimePoint now, bool has_received, bool has_sent, bool 
 void Liveness::add_health_report(TimePoint now, const std::string& new_health) {
   if (std::exchange(health, new_health) != new_health) health_start_time = now;
   health_report_time = now;
+  if (is_established && (health == "doubtful" || health == "no_relay")) loss_time = now;
 }
 
 void Liveness::add_heartbeat(TimePoint now, Duration silence) {
@@ -90,6 +95,10 @@ bool Liveness::is_suspect(TimePoint now) const {
   if (!is_established)
     return now - start_time >= kHandshakeTimeout || (has_heartbeat_ && has_stalled_handshake(now));
   return is_uplink_silent || now - media_time >= kSilenceTimeout;
+}
+
+bool Liveness::receives_steadily() const {
+  return receive_ticks_.count() >= kMinSteadyTickCount;
 }
 
 FailoverAction FailoverPolicy::select_action(TimePoint now, const Liveness& active,

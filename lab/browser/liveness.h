@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <deque>
 #include <optional>
 #include <string>
@@ -27,6 +28,8 @@ class Liveness {
   // Whether the WebSocket has been silent for long while the connection is being established.
   bool has_stalled_handshake(TimePoint now) const;
   bool is_suspect(TimePoint now) const;
+  // Whether datagrams have arrived in most of the latest ticks.
+  bool receives_steadily() const;
   // Whether a standby is worth waiting for after a failure of the active connection.
   bool is_heard(TimePoint now) const { return !is_suspect(now) && !has_stalled_handshake(now); }
   // Returns since when the gateway may not hear the page, or kNever.
@@ -40,6 +43,8 @@ class Liveness {
   TimePoint start_time;
   TimePoint media_time;
   TimePoint message_time;
+  // When a silence of several ticks last ended, or the gateway last reported unanswered pings.
+  TimePoint loss_time = TimePoint::min();
   // Whether the DTLS handshake has completed.
   bool is_established = false;
   bool is_uplink_silent = false;
@@ -57,6 +62,8 @@ class Liveness {
   bool is_sending_media(TimePoint now) const;
 
   std::deque<TimePoint> send_times_;
+  // Whether each of the latest ticks since the handshake has received a datagram.
+  std::bitset<6> receive_ticks_;
   // The latest ticks with sent media, the oldest first.
   std::array<TimePoint, 3> media_send_times_{};
   // When the gateway last received a datagram, by its latest heartbeat.

@@ -36,6 +36,14 @@ bool MoveDamper::allows_reaction(TimePoint now, const Liveness& active, Reaction
   return fault_->has_reaction || now - fault_->start_time >= wait;
 }
 
+void MoveDamper::add_sample(const Liveness& liveness) {
+  loss_time_ = std::max(loss_time_, liveness.loss_time);
+}
+
+bool MoveDamper::allows_move(TimePoint now, const Liveness& standby) const {
+  return now - kCalmDuration >= loss_time_ || standby.receives_steadily();
+}
+
 bool MoveDamper::is_damping(TimePoint now) const {
   return now - last_fault_time_ < kCalmDuration && kWaits[reaction_level_.value] > 0ms;
 }

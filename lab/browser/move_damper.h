@@ -13,6 +13,10 @@ class MoveDamper {
  public:
   // Called in each tick, and before a reaction. Returns whether the page may react now.
   bool allows_reaction(TimePoint now, const Liveness& active, Reaction reaction);
+  // Called in each tick for each connection.
+  void add_sample(const Liveness& liveness);
+  // After loss, only a standby that receives steadily is worth a move.
+  bool allows_move(TimePoint now, const Liveness& standby) const;
   // Whether the next new connection would wait.
   bool is_damping(TimePoint now) const;
   // The page has opened a connection or has moved because of the current fault.
@@ -37,6 +41,8 @@ class MoveDamper {
   Level reaction_level_;
   Level move_level_;
   TimePoint last_fault_time_;
+  // Of any connection.
+  TimePoint loss_time_ = TimePoint::min();
   // Of the recent faults that have ended by themselves.
   Duration longest_stall_{};
   std::optional<Fault> fault_;

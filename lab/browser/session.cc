@@ -329,6 +329,8 @@ void Session::check_timeouts() {
 
 void Session::apply_policy() {
   if (!active_ || record_.empty()) return;
+  damper_.add_sample(active_->liveness);
+  if (standby_) damper_.add_sample(standby_->liveness);
   const Reaction reaction =
       standby_ && !is_standby_provisional_ && standby_->liveness.is_established &&
               !standby_->liveness.is_suspect(tick_time_) && !active_->liveness.is_uplink_silent
@@ -346,6 +348,8 @@ void Session::apply_policy() {
     standby_.reset();
   const FailoverAction action = policy_.select_action(tick_time_, active_->liveness,
                                                       standby_ ? &standby_->liveness : nullptr);
+  if (action == FailoverAction::kUseStandby && !damper_.allows_move(tick_time_, standby_->liveness))
+    return;
   if (action != FailoverAction::kNone) damper_.add_reaction(tick_time_);
   if (action == FailoverAction::kUseStandby) {
     fail_connection(active_, "media_unreachable");
@@ -397,7 +401,8 @@ void Session::compare_health() {
     standby_->send_message({{"type", "heartbeat"}});
   }
   if (action != HealthAction::kMove ||
-      !damper_.allows_reaction(tick_time_, active_->liveness, Reaction::kMove))
+      !damper_.allows_reaction(tick_time_, active_->liveness, Reaction::kMove) ||
+      !damper_.allows_move(tick_time_, standby_->liveness))
     return;
   damper_.add_reaction(tick_time_);
   fail_connection(active_, "media_unreachable");

@@ -259,8 +259,8 @@ void CallTransport::handle_closed(TimePoint now, link::Session& session) {
 void CallTransport::handle_feedback(TimePoint now, link::Session& session,
                                     const link::FeedbackSample& sample) {
   if (!is_measured(session) || !sample.rtt) return;
-  attachments_.compare_silent_paths(now, session, sample.outbound_send_time);
-  if (!is_relay_session(session)) return;
+  if (!is_relay_session(session))
+    return attachments_.compare_silent_paths(now, session, sample.outbound_send_time);
   attachments_.handle_answer(now, session, sample);
   rate_controller_.handle_feedback(now, session, sample);
 }

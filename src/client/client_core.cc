@@ -364,6 +364,11 @@ bool ClientCore::is_primary_isolated() const {
   return media_session != nullptr && media_session->is_primary_isolated();
 }
 
+bool ClientCore::is_network_overloaded(TimePoint now) const {
+  const MediaSession* media_session = implementation_->find_media_session();
+  return media_session != nullptr && media_session->is_network_overloaded(now);
+}
+
 ClientStatistics ClientCore::get_statistics() const {
   ClientStatistics statistics = implementation_->statistics;
   if (const MediaSession* media_session = implementation_->find_media_session()) {

@@ -250,6 +250,8 @@ class ClientCore {
   bool expects_relay_loss(TimePoint now) const;
   // Whether the primary relay reports that it is cut off from the overlay.
   bool is_primary_isolated() const;
+  // Whether the paths to all relays share a full queue. A silence is then no partition.
+  bool is_network_overloaded(TimePoint now) const;
   ClientStatistics get_statistics() const;
   std::vector<LocalStream> list_local_streams(TimePoint now) const;
   // Adds the memory that sending and receiving media uses.

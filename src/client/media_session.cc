@@ -510,7 +510,8 @@ void MediaSession::update_state(TimePoint now) {
   for (Peer& peer : peers_.list_peers()) {
     peer.overlay_check.update_state(
         now,
-        {has_unmuted_track && attachments_.has_relay() && peer.local_member == nullptr,
+        {has_unmuted_track && attachments_.has_relay() && peer.local_member == nullptr &&
+             (!attachments_.is_overloaded(now) || peer.overlay_check.is_bypassed()),
          peer.remote_state.has_no_relay(), peer.find_direct_session() != nullptr},
         peer.channel);
     update_permission(peer, *member_);

@@ -136,6 +136,7 @@ class MediaSession final : private TransportMember, private link::EndpointHandle
   bool is_primary_isolated() const {
     return attachments_.get_primary().get_service() == Service::kIsolated;
   }
+  bool is_network_overloaded(TimePoint now) const { return attachments_.is_overloaded(now); }
   uint64_t get_failover_count() const {
     return member_ ? attachments_.get_failover_count() - initial_failover_count_ : 0;
   }

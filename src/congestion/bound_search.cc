@@ -137,7 +137,12 @@ bool BoundSearch::select_next_probe(TimePoint now, const CapacityBound& bound, d
   double rate =
       saturation.get_rate() > 0 ? saturation.get_rate() : search.probe.bits_per_second / kGain;
   // The samples of a path that has only just begun to report are missing, so the probe is repeated.
-  if (rate < kFillRatio * bound.get_rate() && !saturation.has_drops) return true;
+  // A link that was really far slower than the probe would have stayed saturated for longer.
+  const bool is_rate_refuted = is_measuring_probe &&
+                               saturation.get_duration() < search.probe.duration &&
+                               kGain * rate < kFillRatio * search.probe.bits_per_second;
+  if ((rate < kFillRatio * bound.get_rate() || is_rate_refuted) && !saturation.has_drops)
+    return true;
   if (is_measuring_probe && 2 * saturation.get_duration() < search.probe.duration) {
     rate = std::max(rate, kFillRatio * search.probe.bits_per_second);
   }

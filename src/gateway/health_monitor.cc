@@ -53,7 +53,7 @@ void HealthMonitor::send_pings(const GatewayConfig& config) {
     port_ = host_.open_cluster_port(/*is_dual_stack=*/true, [this](TimePoint now, auto batches) {
       if (batches.empty()) return;
       if (!relay_) relay_ = batches.front().source;
-      unanswered_tick_count_ = 0;
+      if (std::exchange(unanswered_tick_count_, 0) > kSearchTickCount) silence_end_time_ = now;
       answer_time_ = now;
     });
   }
@@ -71,8 +71,10 @@ Health HealthMonitor::get_health(TimePoint now) const {
   const bool is_slow = tick_time_ <= slow_end_time_ + kRecoveryDuration;
   if (is_slow && slow_end_time_ - slow_start_time_ >= kMinSlowDuration) return Health::kSlow;
   if (unanswered_tick_count_ > kNoRelayTickCount) return Health::kNoRelay;
-  return is_slow || !relay_ || now - answer_time_ > kMaxAnswerAge ? Health::kDoubtful
-                                                                  : Health::kGood;
+  // In an overload, single answers end the silences of every gateway.
+  const bool is_answered =
+      relay_ && now - answer_time_ <= kMaxAnswerAge && now >= silence_end_time_ + kRecoveryDuration;
+  return is_slow || !is_answered ? Health::kDoubtful : Health::kGood;
 }
 
 }  // namespace listcast::gateway

@@ -39,6 +39,8 @@ class HealthMonitor {
   // It counts no time, so a pause of this process is no silence of the relays.
   uint32_t unanswered_tick_count_ = 0;
   TimePoint answer_time_;
+  // Of the latest answer that followed an unanswered ping.
+  TimePoint silence_end_time_ = TimePoint::min();
   TimePoint tick_time_ = kNever;
   Duration max_delay_{};
   // The first and the latest tick of a run of late ones.

@@ -20,6 +20,11 @@ constexpr int kStaleReportBackoffFactor = 4;
 }  // namespace
 
 void ReachabilityMonitor::update_status(TimePoint now) {
+  // The probes and reads would be lost, and a move would only add to the overload.
+  if (core_.is_network_overloaded(now)) {
+    for (auto& [id, peer] : peers_) peer.first_probe_time = peer.unanswered_time = kNever;
+    return;
+  }
   std::erase_if(peers_, [&](const auto& entry) { return !core_.find_peer_status(entry.first); });
   for (const MemberInfo& member : core_.get_roster().members) {
     if (const auto peer = core_.find_peer_status(member.member_id))

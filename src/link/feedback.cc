@@ -107,12 +107,23 @@ FeedbackSample PathEstimator::read_frame(TimePoint arrival_time, TimePoint peer_
         arrival_time + 1us -
         subtract_wire_times(to_wire_time(arrival_time), frame.echoed_send_time);
     add_rtt_sample(arrival_time, *sample.rtt, arrival_time - peer_time, statistics);
+    sample.queue_delay = *sample.rtt - get_min_rtt();
+    sample.loss_ratio = measure_loss(statistics);
+    overload_.add_sample(arrival_time, sample);
   }
   has_queue_ = std::max(sample.rtt.value_or(0ns), statistics.smoothed_rtt) - kMaxFeedbackInterval >
                get_min_rtt();
   if (has_queue_) random_loss_.exclude_next_loss();
   random_loss_.add_counters(outbound);
   return sample;
+}
+
+float PathEstimator::measure_loss(const SessionStatistics& statistics) {
+  const float expected_count = advance_count(
+      expected_count_, statistics.inbound.expected_count + statistics.outbound.expected_count);
+  const float received_count = advance_count(
+      received_count_, statistics.inbound.received_count + statistics.outbound.received_count);
+  return expected_count > received_count ? 1 - received_count / expected_count : 0;
 }
 
 void PathEstimator::add_rtt_sample(TimePoint now, Duration rtt, Duration inbound_delay,
@@ -126,7 +137,8 @@ void PathEstimator::add_rtt_sample(TimePoint now, Duration rtt, Duration inbound
   // RFC 6298
   rtt_variation_ += (std::chrono::abs(rtt - smoothed_rtt) - rtt_variation_) / 4;
   smoothed_rtt += (rtt - smoothed_rtt) / 8;
-  if (now >= min_rtt_window_end_) {
+  // The queue of a long overload would become a part of the minimum.
+  if (now >= min_rtt_window_end_ && !overload_.is_overloaded(now)) {
     min_rtts_ = {rtt, min_rtts_[0]};
     min_inbound_delays_ = {inbound_delay, min_inbound_delays_[0]};
     min_rtt_window_end_ = now + 2 * kMeasurementWindow;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "link/format.h"
+#include "link/overload_detector.h"
 
 namespace listcast::link {
 
@@ -51,6 +52,8 @@ class PathEstimator {
   Duration get_rtt_variation() const { return rtt_variation_; }
   // Whether the round trip exceeds its minimum by more than a feedback interval.
   bool has_queue() const { return has_queue_; }
+  // See OverloadDetector.
+  bool is_overloaded(TimePoint now) const { return overload_.is_overloaded(now); }
   double get_inbound_loss_ratio() const { return inbound_loss_.get_ratio(); }
   double get_outbound_loss_ratio() const { return outbound_loss_.get_ratio(); }
   // The same without the loss behind a queue.
@@ -81,6 +84,7 @@ class PathEstimator {
     bool excludes_loss_ = false;
   };
 
+  float measure_loss(const SessionStatistics& statistics);
   void add_rtt_sample(TimePoint now, Duration rtt, Duration inbound_delay,
                       SessionStatistics& statistics);
 
@@ -93,6 +97,10 @@ class PathEstimator {
   LossAverage inbound_loss_;
   LossAverage outbound_loss_;
   LossAverage random_loss_;
+  // Of both directions, at the latest measure_loss.
+  uint32_t expected_count_ = 0;
+  uint32_t received_count_ = 0;
+  OverloadDetector overload_;
   Duration rtt_variation_{};
   // Of the current and the previous window.
   std::array<Duration, 2> min_rtts_{Duration::max(), Duration::max()};

@@ -136,7 +136,8 @@ class Session {
   SessionHealth get_health(TimePoint now) const;
   // Whether get_health's state is kSuspect. Cheap enough for each packet.
   bool is_suspect() const { return is_responsive() && liveness_.is_suspect(); }
-  // Whether the outbound path has a standing queue or heavy loss.
+  // Between servers, whether the outbound path has a standing queue or heavy loss. On a home link,
+  // whether the path has both.
   bool restricts_extra_traffic() const { return congestion_ != CongestionDetector::State::kClear; }
   // See CongestionDetector::has_spare_capacity. Requires is_established.
   bool has_spare_capacity(TimePoint now) const {

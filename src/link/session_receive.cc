@@ -147,7 +147,7 @@ bool Session::handle_feedback(TimePoint now, InboundDatagram& datagram, ByteView
   }
   datagram.due_send_time = datagram.arrival_time - sample.rtt.value_or(statistics_.smoothed_rtt);
   if (sample.rtt) liveness_.handle_echo(sample.outbound_send_time);
-  if (sample.rtt && is_server_hop()) detect_congestion(now);
+  if (sample.rtt) detect_congestion(now);
   if (epoch_->capacity) estimate_capacity(now, datagram.peer_time, sample);
   liveness_.handle_feedback(now, frame->flags);
 
@@ -158,6 +158,12 @@ bool Session::handle_feedback(TimePoint now, InboundDatagram& datagram, ByteView
 
 void Session::detect_congestion(TimePoint now) {
   const PathEstimator& estimator = epoch_->estimator;
+  // Rate control handles a home link's queue, and its loss is often random.
+  if (!is_server_hop()) {
+    using enum CongestionDetector::State;
+    congestion_ = estimator.is_overloaded(now) ? kCongested : kClear;
+    return;
+  }
   // One late datagram is no standing queue.
   const Duration queue_delay = std::min(statistics_.outbound_queue_delay,
                                         statistics_.smoothed_rtt - estimator.get_min_rtt());

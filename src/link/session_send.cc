@@ -53,7 +53,8 @@ bool Session::is_server_hop() const {
 }
 
 size_t Session::get_extra_cost(size_t size) const {
-  return ExtraTrafficBudget::get_cost(size, restricts_extra_traffic());
+  // On a home link, the loss may be a keyframe's own, and the pacer bounds its repair.
+  return ExtraTrafficBudget::get_cost(size, is_server_hop() && restricts_extra_traffic());
 }
 
 // Optional records leave the overdraft of priority records to repairs, which help sooner.
@@ -62,8 +63,8 @@ bool Session::admit_extra_record(TimePoint now, size_t size, const SendOptions& 
     return get_pacer().get_mean_allowance(now) >= static_cast<double>(size) &&
            get_budget().try_charge(get_extra_cost(size), options.is_priority);
   }
-  // A home link's loss is often random, and its copies are then of most use.
-  if (!is_server_hop()) return true;
+  // Without a queue, a home link's loss is often random, and its copies are then of most use.
+  if (!is_server_hop() && !restricts_extra_traffic()) return true;
   const bool is_clean = !restricts_extra_traffic() &&
                         epoch_->estimator.get_outbound_loss_ratio() < kToleratedLossRatio &&
                         (epoch_->capacity || get_health_state() == HealthState::kResponsive);
@@ -275,7 +276,7 @@ bool Session::sends_redundancy(TimePoint now) const {
   // Below this mean delay from retransmissions, it is not worth its bytes and processor time.
   constexpr Duration kMinMeanRepairDelay = 500us;
   return estimator.get_random_loss_ratio() * statistics_.smoothed_rtt >= kMinMeanRepairDelay &&
-         !estimator.is_outbound_loss_severe() && repairs_bulk(now) &&
+         !estimator.is_outbound_loss_severe() && repairs_bulk(now) && !restricts_extra_traffic() &&
          (!is_server_hop() || (has_spare_capacity(now) && has_recent_media(now))) &&
          statistics_.smoothed_rtt - estimator.get_min_rtt() < kMaxFeedbackInterval;
 }

@@ -163,6 +163,10 @@ struct FeedbackSample {
   Duration outbound_delay{};
   // When this end sent the datagram that `rtt` measures.
   TimePoint outbound_send_time;
+  // How far `rtt` is above its minimum.
+  Duration queue_delay{};
+  // With `rtt`: the lost share of both directions' datagrams since the previous one.
+  float loss_ratio = 0;
   // The peer has been behind its socket, so delays may include its own queue.
   bool is_peer_backlogged = false;
 };

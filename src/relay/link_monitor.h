@@ -61,8 +61,11 @@ class LinkMonitor {
   // Does nothing until the next probe is due.
   void send_loss_probe(TimePoint now);
 
-  // From when on the relay counts as isolated. It starts that way.
-  TimePoint get_isolation_time() const { return isolation_time_; }
+  // From when on the relay counts as isolated. It starts that way. Links that fall silent in an
+  // overload isolate every relay in turn, and the moves of their clients would prolong it.
+  TimePoint get_isolation_time() const {
+    return std::max(isolation_time_, remote_overload_.get_end_time());
+  }
   // For the other cores, which adopt that of core 0.
   void set_isolation_time(TimePoint time) { isolation_time_ = time; }
   SocketAddress get_peer_address(RelayId neighbor) const;
@@ -135,6 +138,8 @@ class LinkMonitor {
   TokenBucket probe_budget_;
   bool is_draining_ = false;
   TimePoint isolation_time_ = TimePoint::min();
+  // Of the links to other sites.
+  link::OverloadDetector remote_overload_;
   TimePoint loss_probe_time_;
   size_t loss_probe_index_ = 0;
 };

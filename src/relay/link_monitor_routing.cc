@@ -117,6 +117,7 @@ void LinkMonitor::handle_feedback(TimePoint now, link::Session& session,
   update_slowness(now, session, sample);
   auto& echo_times = peers_[to_integer(neighbor)].echo_times;
   if (sample.rtt) echo_times = {echo_times[1], now};
+  if (sample.rtt && routes_.is_remote(neighbor)) remote_overload_.add_sample(now, sample);
   if (routes_.find_link(neighbor)->is_unverified && sample.rtt &&
       sample.outbound_send_time >= peers_[to_integer(neighbor)].probe_time) {
     routes_.modify_link(neighbor).is_unverified = false;

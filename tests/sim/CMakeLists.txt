@@ -47,9 +47,11 @@ foreach(seed 13007342 40045141 22002537)
 endforeach()
 # A site's fault has stopped media for 1.9 s.
 add_test(NAME sim.seed_60003282 COMMAND listcast-sim --seed 60003282)
+# A fallback has exceeded a slow uplink.
+add_test(NAME sim.seed_16009302 COMMAND listcast-sim --seed 16009302)
 # Known issues (docs/known-issues.md).
-set(failing_seeds 16009302 12002604 71001157 60016166)
-set(failed_promises C5 C5 Q5 P5)
+set(failing_seeds 12002604 71001157 60016166)
+set(failed_promises C5 Q5 P5)
 foreach(seed promise IN ZIP_LISTS failing_seeds failed_promises)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed} --expect-failure ${promise})
 endforeach()
@@ -128,6 +130,13 @@ endforeach()
 foreach(seed 3998 4101 11114)
   add_test(NAME sim.gateways.faulty_drains_seed_${seed}
     COMMAND listcast-sim --gateways --profile faulty_drains --seed ${seed})
+endforeach()
+add_test(NAME sim.gateways.overload
+  COMMAND listcast-sim --gateways --profile overload --seed 2 --count 23)
+# Known issues (docs/known-issues.md).
+foreach(seed 1 70)
+  add_test(NAME sim.gateways.overload_seed_${seed}
+    COMMAND listcast-sim --gateways --profile overload --seed ${seed} --expect-failure Q5)
 endforeach()
 add_test(NAME sim.gateways.replay COMMAND listcast-sim --gateways --seed 2 --count 8 --check-replay)
 

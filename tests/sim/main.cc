@@ -171,7 +171,7 @@ int main(int argc, char** argv) {
     profiles.emplace(name, static_cast<Profile>(profiles.size()));
   }
   app.add_option("--profile", options.profile,
-                 "Skip the seeds of other profiles, or give every seed drains")
+                 "Skip the seeds of other profiles, or give every seed drains or overload")
       ->transform(CLI::CheckedTransformer(profiles));
   const std::map<std::string, DiskDefect> defects = {
       {"early_completion", DiskDefect::kEarlyCompletion},

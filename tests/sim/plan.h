@@ -24,10 +24,12 @@ enum class Profile : uint8_t {
   // No seed draws the rest. With gateways, --profile gives one of them to every seed.
   kDrains,        // Gateways and relays drain, and no packet may be lost.
   kFaultyDrains,  // The same among mixed faults.
+  kOverload,      // One disturbance of links or CPUs that have up to 85% load: Q5.
 };
 inline constexpr std::string_view kProfileNames[] = {
-    "mixed_faults", "relay_faults",   "site_faults", "directory_faults", "relay_pairs",  "fallback",
-    "disturbance",  "gateway_faults", "link_loss",   "drains",           "faulty_drains"};
+    "mixed_faults", "relay_faults", "site_faults",   "directory_faults",
+    "relay_pairs",  "fallback",     "disturbance",   "gateway_faults",
+    "link_loss",    "drains",       "faulty_drains", "overload"};
 
 std::string_view get_name(Profile profile);
 

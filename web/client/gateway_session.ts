@@ -307,6 +307,7 @@ export class GatewaySession {
     let { standby } = this;
     const { nowMs } = this.ticker;
     if (!active || !this.record) return;
+    for (const { liveness } of standby ? [active, standby] : [active]) this.damper.addSample(liveness);
     const canMove =
       standby?.liveness.isEstablished &&
       standby !== this.provisionalStandby &&
@@ -326,6 +327,7 @@ export class GatewaySession {
       standby = undefined;
     }
     const action = this.policy.selectAction(nowMs, active.liveness, standby?.liveness);
+    if (action === "use_standby" && standby && !this.damper.allowsMove(nowMs, standby.liveness)) return;
     if (action !== "none") this.damper.addReaction(nowMs);
     if (action === "use_standby") {
       active.reportFailure("media_unreachable", "no media arrives, while another connection works");
@@ -373,6 +375,7 @@ export class GatewaySession {
     if (action === "ask_standby")
       [active, standby].forEach((connection) => connection.sendMessage({ type: "heartbeat" }));
     if (action !== "move" || !this.damper.allowsReaction(nowMs, active.liveness, "move")) return;
+    if (!this.damper.allowsMove(nowMs, standby.liveness)) return;
     this.damper.addReaction(nowMs);
     active.reportFailure("media_unreachable", "it is slow, has no relay or receives nothing");
   }

@@ -26,6 +26,11 @@ const SILENT_PAGE_STALL_TIMEOUT_MS = 1175;
 const QUIET_DELAY_MS = 10_000;
 // One datagram can be left over from before a stall of the home link.
 const MIN_ANSWER_COUNT = 2;
+// Two ticks without a datagram. A single one can be the jitter of the ticks.
+const MIN_GAP_MS = 275;
+// A connection receives steadily if so many ticks of the window have had a datagram.
+const MIN_STEADY_TICK_COUNT = 4;
+const STEADY_WINDOW_TICK_COUNT = 6;
 
 /** What has arrived on one connection, and when. */
 export class Liveness {
@@ -43,6 +48,10 @@ export class Liveness {
   health?: GatewayHealth;
   healthStartTimeMs = 0;
   healthReportTimeMs = -Infinity;
+  /** When a silence of several ticks last ended, or the gateway last reported unanswered pings. */
+  lossTimeMs = -Infinity;
+  // Whether each of the latest ticks since the handshake has received a datagram.
+  private receiveTicks: boolean[] = [];
   private readonly sendTimesMs: number[] = [];
   private mediaSendTimesMs: number[] = [];
   // When the gateway last received a datagram, by its latest heartbeat.
@@ -57,6 +66,10 @@ export class Liveness {
 
   addSample(nowMs: number, hasReceived: boolean, hasSent: boolean, hasSentMedia = false): void {
     if (hasSentMedia) this.mediaSendTimesMs = [...this.mediaSendTimesMs, nowMs].slice(-MIN_MEDIA_TICK_COUNT);
+    if (this.isEstablished) {
+      if (hasReceived && nowMs - this.mediaTimeMs >= MIN_GAP_MS) this.lossTimeMs = nowMs;
+      this.receiveTicks = [...this.receiveTicks, hasReceived].slice(-STEADY_WINDOW_TICK_COUNT);
+    }
     if (hasReceived) this.mediaTimeMs = nowMs;
     if (hasSent && this.sendTimesMs.push(nowMs) > MAX_UNHEARD_TICK_COUNT) this.sendTimesMs.shift();
   }
@@ -65,6 +78,7 @@ export class Liveness {
     if (health !== this.health) this.healthStartTimeMs = nowMs;
     this.health = health;
     this.healthReportTimeMs = nowMs;
+    if (this.isEstablished && (health === "doubtful" || health === "no_relay")) this.lossTimeMs = nowMs;
   }
 
   /** The gateway has received no datagram for `silenceMs`. */
@@ -127,6 +141,11 @@ export class Liveness {
   isSuspect(nowMs: number): boolean {
     if (this.isEstablished) return this.isUplinkSilent || nowMs - this.mediaTimeMs >= SILENCE_TIMEOUT_MS;
     return nowMs - this.startTimeMs >= HANDSHAKE_TIMEOUT_MS || (this.hasHeartbeat && this.hasStalledHandshake(nowMs));
+  }
+
+  /** Whether datagrams have arrived in most of the latest ticks. */
+  receivesSteadily(): boolean {
+    return this.receiveTicks.filter(Boolean).length >= MIN_STEADY_TICK_COUNT;
   }
 
   /** Whether a standby is worth waiting for after a failure of the active connection. */

@@ -30,6 +30,8 @@ export class MoveDamper {
   private readonly reactionLevel = new Level();
   private readonly moveLevel = new Level();
   private lastFaultTimeMs = -Infinity;
+  // Of any connection.
+  private lossTimeMs = -Infinity;
   // Of the recent faults that have ended by themselves.
   private longestStallMs = 0;
   // Present while the active connection has a fault.
@@ -57,6 +59,19 @@ export class MoveDamper {
     if (reaction === "connection" && waitMs > 0)
       waitMs = Math.min(waitMs + this.longestStallMs, Math.max(...WAITS_MS));
     return this.fault.hasReaction || nowMs - this.fault.startTimeMs >= waitMs;
+  }
+
+  /** Call it in each tick for each connection. */
+  addSample(liveness: Liveness): void {
+    this.lossTimeMs = Math.max(this.lossTimeMs, liveness.lossTimeMs);
+  }
+
+  /**
+   * In an overloaded network every connection is silent now and then, and a move only adds load.
+   * So after loss, only a standby that receives steadily is worth one.
+   */
+  allowsMove(nowMs: number, standby: Liveness): boolean {
+    return nowMs - this.lossTimeMs >= CALM_DURATION_MS || standby.receivesSteadily();
   }
 
   /** Whether the next new connection would wait. */

@@ -39,6 +39,23 @@ test("a muted room leaves a gateway whose WebSocket stalls within 1.4 s, unless 
   }
 });
 
+test("under heavy loss on all connections, the room stays, and still leaves a gateway that fails", async () => {
+  const service = new FakeService(2);
+  await service.connectRoom();
+  await service.clock.runFor(1000);
+  for (let tick = 1; tick <= 120; ++tick) {
+    service.getGateway("a0").dropsMedia = tick % 12 !== 0;
+    service.getGateway("a1").dropsMedia = tick % 3 !== 0;
+    await service.clock.runFor(100);
+  }
+  deepEqual(service.listMessages("resume").length, 0);
+  for (const gateway of service.gateways) gateway.dropsMedia = false;
+  await service.clock.runFor(5000);
+  service.getGateway("a0").link = "silent";
+  await service.clock.runFor(700);
+  deepEqual([service.room.gateway, service.room.state], ["a1", "connected"]);
+});
+
 test("the room leaves an isolated site, and does not alternate between its gateways", async () => {
   const service = new FakeService(2, 1);
   await service.connectRoom();
@@ -268,6 +285,21 @@ test("gateways that stall by turns make the room move rarely, and a failure is s
   service.getGateway(name).link = "silent";
   await service.clock.runFor(2900);
   deepEqual([service.room.gateway === name, service.room.state], [false, "connected"]);
+});
+
+// A known issue (docs/known-issues.md): each move should take at most 1 s.
+test("known issue: the fourth failure in a row takes over 1 s", async () => {
+  const service = new FakeService(6);
+  await service.connectRoom();
+  const isLeftInTime: boolean[] = [];
+  for (let round = 0; round < 4; ++round) {
+    await service.clock.runFor(2000);
+    const name = service.room.gateway;
+    service.getGateway(name).link = "silent";
+    await service.clock.runFor(1000);
+    isLeftInTime.push(service.room.gateway !== name);
+  }
+  deepEqual(isLeftInTime, [true, true, true, false]);
 });
 
 test("stalls of both gateways do not delay the move after a failure of one", async () => {

@@ -88,8 +88,9 @@ bool ControlChannel::handle_message(TimePoint now, const proto::ControlMessage& 
   return true;
 }
 
-std::optional<ControlChannel::Transmission> ControlChannel::poll_transmission(
-    TimePoint now, Duration local_delay) {
+std::optional<ControlChannel::Transmission> ControlChannel::poll_transmission(TimePoint now,
+                                                                              Duration local_delay,
+                                                                              bool is_overloaded) {
   if (now < get_next_deadline()) return std::nullopt;
   reply_time_ = kNever;
   Transmission transmission;
@@ -129,6 +130,11 @@ std::optional<ControlChannel::Transmission> ControlChannel::poll_transmission(
   const bool ends_gap = acknowledged_version_ < failover_state_version_;
   send_time_ =
       now + advance_backoff(ends_gap ? 0ns : round_trip_time_, attempt_count_) + 2 * local_delay;
+  if (is_overloaded) {
+    transmission.is_for_all_locators = false;
+    send_time_ = std::max(send_time_, now + kMaxRetransmissionTimeout);
+    return transmission;
+  }
   // A peer's media cannot start here until it knows of the move. Its downlink may pass nothing but
   // the feedback that keeps it sending, so a message that is as small follows in its own datagram.
   if (const Duration silence = now - unanswered_time_; is_move_unconfirmed &&

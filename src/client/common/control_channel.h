@@ -56,8 +56,9 @@ class ControlChannel {
   // Returns whether `message` carries a newer state of the peer.
   bool handle_message(TimePoint now, const proto::ControlMessage& message);
   // The reply may wait in the socket for `local_delay`, and so may the message at a peer on this
-  // host.
-  std::optional<Transmission> poll_transmission(TimePoint now, Duration local_delay = {});
+  // host. With `is_overloaded`, the network explains a silence, so repetitions are single and rare.
+  std::optional<Transmission> poll_transmission(TimePoint now, Duration local_delay = {},
+                                                bool is_overloaded = false);
   TimePoint get_next_deadline() const;
 
   uint64_t get_state_version() const { return state_version_; }

@@ -234,7 +234,8 @@ void ControlPlane::handle_timeout(TimePoint now, Duration local_delay) {
   if (now < next_deadline_) return;
   next_deadline_ = kNever;
   for (Peer& peer : peers_.list_peers()) {
-    if (auto transmission = peer.channel.poll_transmission(now, local_delay)) {
+    if (auto transmission =
+            peer.channel.poll_transmission(now, local_delay, attachments_.is_overloaded(now))) {
       if (transmission->label_version && peer.remote_state.keeps_labels()) {
         transmission->message.set_label_version(*transmission->label_version);
         remove_labels(transmission->message);

@@ -11,6 +11,8 @@ namespace {
 
 // A relay that sheds video still reads its socket. One that loses more than this is flooded.
 constexpr double kMaxOverloadLossRatio = 0.4;
+// The overflow of one keyframe ends sooner.
+constexpr Duration kMinLastingOverload = kTiming.convergence_time / 2;
 
 SlowRelayDetector::Measurement measure_path(const RelayPath& path) {
   const link::SessionStatistics& statistics = path.find_session()->get_statistics();
@@ -168,6 +170,8 @@ void AttachmentSet::handle_answer(TimePoint now, link::Session& session,
                                   const link::FeedbackSample& sample) {
   RelayPath& answering = get_path(session);
   if (answering.get_reachability() != Reachability::kResponsive) schedule_update(now);
+  update_overload(now, session, sample);
+  compare_silent_paths(now, session, sample.outbound_send_time);
   answering.handle_answer(now, sample);
   if (get_primary_session() == &session &&
       std::exchange(has_media_, session.carries_media(now)) != has_media_)
@@ -183,6 +187,7 @@ void AttachmentSet::handle_answer(TimePoint now, link::Session& session,
 
 void AttachmentSet::compare_silent_paths(TimePoint now, const link::Session& session,
                                          TimePoint send_time) {
+  if (is_overloaded(now)) return;
   for (RelayPath& path : paths_) {
     if (path.find_session() == &session || path.get_reachability() < Reachability::kProbing)
       continue;
@@ -212,7 +217,8 @@ bool AttachmentSet::has_reported_address(const link::Session& session) const {
 
 void AttachmentSet::probe_idle_primary(TimePoint now) {
   const link::Session* session = get_primary_session();
-  if (session != nullptr && !session->is_active(now)) probe_path(now, get_path(*session));
+  if (session != nullptr && !session->is_active(now) && !is_overloaded(now))
+    probe_path(now, get_path(*session));
 }
 
 void AttachmentSet::handle_outgoing_packet(TimePoint now) {
@@ -229,8 +235,10 @@ void AttachmentSet::probe_all_relays(TimePoint now) {
 ReplayRequest AttachmentSet::update_attachments(TimePoint now) {
   if (!has_members() || now < next_deadline_) return {};
   const Duration local_delay = std::max(now - next_deadline_, endpoint_.get_local_delay());
-  for (RelayPath& path : paths_)
+  for (RelayPath& path : paths_) {
+    if (is_overloaded(now)) path.postpone_failure(overload_.get_end_time());
     path.advance_time(now, std::min(local_delay, kTiming.convergence_time));
+  }
   scheduler_start_time_ = std::min(scheduler_start_time_, now + kTiming.hold_down_time);
   if (is_dormant(now)) probe_beside_overdue_relay(now);
   follow_move_request(now);
@@ -254,8 +262,10 @@ ReplayRequest AttachmentSet::update_attachments(TimePoint now) {
   if (const TimePoint time = get_third_relay_time(now); time > now) schedule_update(time);
   if (is_dormant(now) && now < get_stall_recovery_time() && expects_relay_loss(now))
     schedule_update(get_stall_recovery_time());
+  if (is_overloaded(now)) schedule_update(overload_.get_end_time());
   const PathPolicy policy{plan_.relays, has_resumed_sending(now) || always_duplicates_audio(),
-                          is_primary_unconfirmed_, now < get_stall_recovery_time()};
+                          is_primary_unconfirmed_, now < get_stall_recovery_time(),
+                          is_overloaded(now) && now >= overload_start_time_ + kMinLastingOverload};
   return apply_plan(now, select_paths(summarize_paths(now), policy));
 }
 
@@ -267,6 +277,7 @@ const RelayPath* AttachmentSet::find_path(RelayId relay) const {
 bool AttachmentSet::expects_relay_loss(TimePoint now) const {
   const RelayPath& primary = get_primary();
   if (primary.is_down()) return true;
+  if (is_overloaded(now)) return false;
   if (primary.get_reachability() < Reachability::kSilent && !is_primary_unconfirmed_) return false;
   for (const RelayPath& path : paths_) {
     const Reachability reachability = path.get_reachability();
@@ -289,7 +300,8 @@ bool AttachmentSet::has_lost_standbys() const {
 // The relays have reported the silence of a stalled process. If its dormant clients prepared for
 // their loss, a handshake with every peer would keep an overloaded host overloaded.
 bool AttachmentSet::needs_direct_sessions(TimePoint now) const {
-  if (is_dormant(now) && now < get_stall_recovery_time()) return !has_relay();
+  if (is_overloaded(now) || (is_dormant(now) && now < get_stall_recovery_time()))
+    return !has_relay();
   return expects_relay_loss(now) || has_lost_standbys();
 }
 
@@ -341,6 +353,23 @@ void AttachmentSet::close_path(TimePoint now, RelayPath& path) {
 void AttachmentSet::probe_path(TimePoint now, RelayPath& path) {
   path.probe_liveness(now);
   schedule_update(now);
+}
+
+void AttachmentSet::update_overload(TimePoint now, const link::Session& session,
+                                    const link::FeedbackSample& sample) {
+  const bool was_overloaded = is_overloaded(now);
+  overload_.add_sample(now, sample);
+  if (is_overloaded(now) != was_overloaded) schedule_update(now);
+  if (!is_overloaded(now)) return;
+  if (!was_overloaded) overload_start_time_ = now;
+  const bool is_lasting = now >= overload_start_time_ + kMinLastingOverload;
+  for (RelayPath& path : paths_) {
+    path.postpone_failure(overload_.get_end_time());
+    // A relay that was blamed as the overload began is no worse than the answering one. Members of
+    // one call on different relays load the network more, so the client returns as soon as it can.
+    if (is_lasting && session.restricts_extra_traffic() && path.find_session() != &session)
+      path.forget_failures();
+  }
 }
 
 void AttachmentSet::compare_with_backup(TimePoint now) {

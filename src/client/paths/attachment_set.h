@@ -119,6 +119,8 @@ class AttachmentSet {
   bool always_duplicates_audio() const {
     return options_.audio_duplication == AudioDuplication::kAlways;
   }
+  // Whether the paths to all relays share a full queue. A silent relay has then not failed.
+  bool is_overloaded(TimePoint now) const { return overload_.is_overloaded(now); }
   bool has_relay() const { return !get_primary().is_down(); }
   // Whether all relays are silent, apart from those whose answers take too long to wait for before
   // preparing the direct fallback.
@@ -160,6 +162,8 @@ class AttachmentSet {
   Duration get_idle_retry_interval() const;
   TimePoint get_third_relay_time(TimePoint now) const;
   Duration select_idle_interval(TimePoint now, const RelayPath& path) const;
+  void update_overload(TimePoint now, const link::Session& session,
+                       const link::FeedbackSample& sample);
   void compare_with_backup(TimePoint now);
   void follow_move_request(TimePoint now);
   void announce_assignment(TimePoint now);
@@ -197,6 +201,8 @@ class AttachmentSet {
   // A track usually follows the join, and no check is due before this time.
   TimePoint scheduler_start_time_ = kNever;
   SlowRelayDetector slow_relay_detector_;
+  link::OverloadDetector overload_;
+  TimePoint overload_start_time_;
   bool is_primary_unconfirmed_ = false;
   bool is_measuring_backup_ = false;
   // Whether the primary carried media when the idle intervals were set.

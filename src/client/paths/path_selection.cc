@@ -131,6 +131,8 @@ PathPlan select_paths(std::span<const PathSummary> paths, const PathPolicy& poli
   if (previous.reachability == kDown || previous.reachability == kDetached) {
     if (replacement == nullptr) return plan;
     primary = replacement;
+  } else if (policy.is_overloaded && previous.service != Service::kDraining) {
+    return plan;
   } else if (replacement && !is_overdue(*replacement) &&
              (previous.reachability == kSilent
                   ? replacement->is_distant && !policy.has_host_stalled

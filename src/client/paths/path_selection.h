@@ -52,6 +52,8 @@ struct PathPolicy {
   bool is_primary_unconfirmed = false;
   // This process has just resumed, so a relay's silence is probably its own.
   bool has_host_stalled = false;
+  // All paths share a full queue, so neither a move nor a copy would help.
+  bool is_overloaded = false;
 };
 
 struct PathPlan {

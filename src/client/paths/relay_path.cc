@@ -82,6 +82,20 @@ void RelayPath::handle_other_answer(TimePoint now, TimePoint send_time, Duration
                                find_session()->get_health(now).min_rtt - round_trip_time);
 }
 
+void RelayPath::postpone_failure(TimePoint end_time) {
+  PendingAnswer* pending = find_pending_answer();
+  if (pending == nullptr || is_down()) return;
+  pending->failure_time = kNever;
+  pending->timeout_time = std::max(
+      pending->timeout_time, std::min(end_time, pending->start_time + kTiming.hold_down_time));
+}
+
+void RelayPath::forget_failures() {
+  failure_count_ = 0;
+  is_slow_ = false;
+  if (PendingAnswer* pending = find_pending_answer()) pending->failure_time = kNever;
+}
+
 void RelayPath::limit_handshake(TimePoint deadline) {
   if (get_reachability() != Reachability::kConnecting) return;
   TimePoint& timeout_time = find_pending_answer()->timeout_time;

@@ -37,6 +37,10 @@ class RelayPath {
   // Another relay or a member has answered a datagram of `send_time`, over a path of
   // `round_trip_time`.
   void handle_other_answer(TimePoint now, TimePoint send_time, Duration round_trip_time);
+  // An overload explains a silence until `end_time`, but for the hold-down time at most.
+  void postpone_failure(TimePoint end_time);
+  // Ends the hold-down time and the verdict of slowness.
+  void forget_failures();
   void limit_handshake(TimePoint deadline);
   void probe_liveness(TimePoint now);
   // The relay counts as slow until its hold-down time has passed without another call.

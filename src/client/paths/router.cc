@@ -134,7 +134,8 @@ wire::Receiver Router::make_duplicate_entry(TimePoint now, const membership::Mem
 
 bool Router::is_suspected(TimePoint now, RelayId relay) const {
   const RelayPath* path = attachments_.find_path(relay);
-  return path != nullptr && path->is_suspected(now);
+  return path != nullptr && path->is_suspected(now) &&
+         (path->is_down() || !attachments_.is_overloaded(now));
 }
 
 link::Session* Router::find_session(const Ingress& ingress) const {

@@ -73,12 +73,19 @@ SlowRelayDetector::Verdict SlowRelayDetector::compare_delay_and_loss(TimePoint n
     start_time_ = now;
     start_sample_ = sample;
     is_always_delayed_ = is_delayed;
+    backup_measurement_time_ = kNever;
+  } else if (backup_count >= 3) {
+    // After three exchanges the backup's delay is current, and no single answer decides.
+    backup_measurement_time_ = std::min(backup_measurement_time_, now);
   }
   // The queue behind a keyframe drains sooner.
   constexpr Duration kTransientDuration = kTiming.convergence_time / 5;
   if (now - start_time_ < kTransientDuration) return Verdict::kNormal;
-  // After three exchanges the backup's delay is current, and no single answer decides.
-  if (now - start_time_ < 2 * kTransientDuration || backup_count < 3) return Verdict::kUndecided;
+  // A shared queue that drains delivers both paths' datagrams at once, and the primary's next
+  // feedback shows that.
+  if (now - start_time_ < 2 * kTransientDuration ||
+      now - kTiming.answer_margin < backup_measurement_time_)
+    return Verdict::kUndecided;
   if (is_always_delayed_) return Verdict::kSlow;
   if (loss_ratio < kMaxLossRatio) start_time_ = kNever;
   // The burst that one keyframe loses in a shallow queue has been diluted by then.

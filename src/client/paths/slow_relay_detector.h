@@ -44,6 +44,8 @@ class SlowRelayDetector {
   // Since when the primary has been worse in every sample, and the sample of that time.
   TimePoint start_time_ = kNever;
   Sample start_sample_;
+  // When the backup had made enough exchanges since then.
+  TimePoint backup_measurement_time_ = kNever;
   bool is_always_delayed_ = false;
 };
 

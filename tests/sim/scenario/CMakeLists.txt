@@ -37,11 +37,6 @@ foreach(name failure-after-drain failure-between-stalls muted-uplink-cut site-lo
     --scenario ${PROJECT_SOURCE_DIR}/scenarios/stability/${name}.json)
   set_tests_properties(scenario.stability.${name} PROPERTIES LABELS scenario)
 endforeach()
-# Known issues (docs/known-issues.md): the first check must fail, and no other one.
-set_tests_properties(scenario.stability.link-stall
-  PROPERTIES LABELS scenario
-  PASS_REGULAR_EXPRESSION "\"valid\":true,\"checks\":.{[^}]*\"status\":\"fail\""
-  FAIL_REGULAR_EXPRESSION "},{[^}]*\"status\":\"[^p]|: FAIL")
 listcast_add_scenario_test(relays/failure-series --call-count 4)
 listcast_add_scenario_test(relays/slow-relay --call-count 4)
 # A lossy link is no failed relay, so the file has its own limit for the gap.
@@ -107,17 +102,16 @@ listcast_add_scenario_test(stability/relay-link-95)
 add_test(NAME scenario.stability.site-links-85 COMMAND listcast-sim
   --scenario ${PROJECT_SOURCE_DIR}/scenarios/stability/site-links-85.json)
 # The network has `multiple` times the rate that the calls need, apart from a dip of 5 s.
-function(listcast_add_network_dip_test name multiple)
+function(listcast_add_network_dip_test name stem multiple)
   add_test(NAME ${name} COMMAND listcast-sim
-    --scenario ${PROJECT_SOURCE_DIR}/scenarios/stability/network-dip.json
+    --scenario ${PROJECT_SOURCE_DIR}/scenarios/stability/${stem}.json
     --network-rate 4 ${multiple} --network-rate 8 0.3 --network-rate 13 ${multiple})
   set_tests_properties(${name} PROPERTIES LABELS scenario)
 endfunction()
-listcast_add_network_dip_test(scenario.stability.network-dip 1.75)
-# A known issue (docs/known-issues.md): at 85% load, the second check must fail, and no other one.
-listcast_add_network_dip_test(scenario.stability.network-dip.85-percent 1.176)
+listcast_add_network_dip_test(scenario.stability.network-dip network-dip 1.75)
+listcast_add_network_dip_test(scenario.stability.network-dip.85-percent network-dip 1.176)
+listcast_add_network_dip_test(scenario.stability.network-dip.sdk network-dip-sdk 1.176)
 set_tests_properties(scenario.stability.site-links-85 PROPERTIES LABELS scenario)
-listcast_expect_failed_check(scenario.stability.network-dip.85-percent 1 0)
 # The file checks C5 during its fallback. Before it, senders probe their uplinks' rates.
 listcast_add_scenario_test(independent/degraded-relays EXCLUDE "C5 offered")
 foreach(seed 3105 3219 3276 7305 7312 7317 7329 7338)

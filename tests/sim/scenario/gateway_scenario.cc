@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "tests/sim/scenario/overload_scenario.h"
+
 namespace listcast::sim {
 namespace {
 
@@ -326,6 +328,7 @@ class ScenarioDrawer {
 }  // namespace
 
 GatewayScenario draw_gateway_scenario(uint64_t seed, std::optional<Profile> profile) {
+  if (profile == Profile::kOverload) return draw_overload_scenario(seed);
   return ScenarioDrawer(seed, profile).draw_scenario();
 }
 

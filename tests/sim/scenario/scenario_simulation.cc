@@ -19,8 +19,11 @@ constexpr double kInitialJoinsPerSecond = 1000;
 class SimulatedBackend final : public lab::Backend {
  public:
   SimulatedBackend(const lab::Scenario& scenario, double relay_speed,
-                   std::vector<SharedNetwork::RateChange> network_rates = {})
-      : world_(scenario.seed, /*is_traced=*/false), network_rates_(std::move(network_rates)) {
+                   std::vector<SharedNetwork::RateChange> network_rates,
+                   std::vector<SharedNetwork::RateChange> relay_cpu_rates = {})
+      : world_(scenario.seed, /*is_traced=*/false),
+        network_rates_(std::move(network_rates)),
+        relay_cpu_rates_(std::move(relay_cpu_rates)) {
     for (const lab::Site& site : scenario.sites) {
       relay_core_counts_.push_back(
           relay_speed * site.relay_cores.value_or(scenario.environment.cores_per_machine));
@@ -40,11 +43,14 @@ class SimulatedBackend final : public lab::Backend {
                                               const cluster::GeneratedCluster& cluster,
                                               const lab::NodeCpus& /*cpus*/) override {
     node_count_ = layout.nodes.size();
-    return std::make_unique<SimulatedCluster>(world_, platform_, layout, cluster,
-                                              relay_core_counts_);
+    auto nodes =
+        std::make_unique<SimulatedCluster>(world_, platform_, layout, cluster, relay_core_counts_);
+    cluster_ = nodes.get();
+    return nodes;
   }
   void set_origin(TimePoint origin) override {
     platform_.schedule_network_rates(origin, network_rates_);
+    cluster_->schedule_relay_cpu_rates(origin, relay_cpu_rates_);
   }
   void stall_host(const lab::Fault& fault, const lab::Cluster& cluster,
                   lab::LoadGenerator& generator, const lab::TrafficSampler& sampler) override {
@@ -65,6 +71,9 @@ class SimulatedBackend final : public lab::Backend {
   ScopedDtlsWorld dtls_world_{world_};
   SimulatedPlatform platform_{world_};
   std::vector<SharedNetwork::RateChange> network_rates_;
+  std::vector<SharedNetwork::RateChange> relay_cpu_rates_;
+  // The run owns it.
+  SimulatedCluster* cluster_ = nullptr;
   std::vector<double> relay_core_counts_;
   size_t node_count_ = 0;
 };
@@ -126,7 +135,8 @@ SimulationResult simulate_gateway_seed(uint64_t seed, std::optional<Profile> pro
     const std::shared_ptr<std::FILE> progress_file(
         std::fopen((options.output_directory / "logs" / "progress.txt").c_str(), "w"), std::fclose);
     options.progress_file = progress_file.get();
-    SimulatedBackend backend(scenario, /*relay_speed=*/1);
+    SimulatedBackend backend(scenario, /*relay_speed=*/1, drawn.network_rates,
+                             drawn.relay_cpu_rates);
     io::SignalReader signals({});
     lab::run_scenario(scenario, options, backend, signals);
     const auto record = history::History::read_directory(options.output_directory / "history", 1);

@@ -16,6 +16,8 @@ class SharedNetwork {
   // 2 s before the first change.
   using RateChange = std::pair<double, double>;
 
+  static constexpr Duration kMeasurementDuration = 2s;
+
   explicit SharedNetwork(World& world) : world_(world) {}
 
   // `origin` is the time 0 of the scenario's clock, and `changes` are in order.
@@ -45,7 +47,6 @@ class SharedNetwork {
   }
 
  private:
-  static constexpr Duration kMeasurementDuration = 2s;
   static constexpr Duration kQueueLimit = 50ms;
 
   World& world_;

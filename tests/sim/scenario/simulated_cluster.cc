@@ -23,7 +23,8 @@ SimulatedCluster::SimulatedCluster(World& world, SimulatedPlatform& platform,
                                    const lab::ClusterLayout& layout,
                                    const cluster::GeneratedCluster& cluster,
                                    const std::vector<double>& relay_core_counts)
-    : platform_(platform),
+    : world_(world),
+      platform_(platform),
       config_(std::make_shared<const cluster::ClusterConfig>(cluster.config)),
       nodes_(layout.nodes.size()) {
   const auto start_node = [&](auto& nodes, const auto& config, auto... arguments) {
@@ -56,6 +57,30 @@ SimulatedCluster::SimulatedCluster(World& world, SimulatedPlatform& platform,
     platform.add_websocket_server(layout.nodes[index].get_url(), gateway.process);
     gateway.start_process();
     nodes_[index] = &gateway;
+  }
+}
+
+void SimulatedCluster::schedule_relay_cpu_rates(
+    TimePoint origin, const std::vector<SharedNetwork::RateChange>& changes) {
+  if (changes.empty()) return;
+  constexpr Duration kDuration = SharedNetwork::kMeasurementDuration;
+  const Duration origin_delay = origin - platform_.read_clock();
+  const Duration start_delay = origin_delay + from_seconds(changes.front().first);
+  world_.schedule_after(start_delay - kDuration, [=, this] {
+    for (const SimulatedRelay& relay : relays_) {
+      world_.schedule_after(kDuration - 1ns, [=, this, &process = relay.process,
+                                              start_cpu_time = relay.process.get_cpu_time()] {
+        steady_core_count_ =
+            std::max(steady_core_count_,
+                     to_seconds(process.get_cpu_time() - start_cpu_time) / to_seconds(kDuration));
+      });
+    }
+  });
+  for (const auto& [time_s, multiple] : changes) {
+    world_.schedule_after(origin_delay + from_seconds(time_s), [this, rate_multiple = multiple] {
+      for (SimulatedRelay& relay : relays_)
+        relay.set_machine_core_count(rate_multiple * steady_core_count_);
+    });
   }
 }
 

@@ -15,6 +15,11 @@ class SimulatedCluster final : public lab::Cluster {
                    const cluster::GeneratedCluster& cluster,
                    const std::vector<double>& relay_core_counts);
 
+  // Gives every relay multiples of the CPU time that the busiest one needs before the first change.
+  // `origin` is the time 0 of the scenario's clock.
+  void schedule_relay_cpu_rates(TimePoint origin,
+                                const std::vector<SharedNetwork::RateChange>& changes);
+
   lab::Node* find_process(lab::EndpointIndex node) const override { return nodes_[node]; }
   const lab::Node* find_monitor() const override { return nullptr; }
   std::optional<std::string> find_unready_node() override;
@@ -26,6 +31,7 @@ class SimulatedCluster final : public lab::Cluster {
       const std::vector<const lab::PlannedCall*>& calls, TimePoint deadline) override;
 
  private:
+  World& world_;
   SimulatedPlatform& platform_;
   std::shared_ptr<const cluster::ClusterConfig> config_;
   // In the order of the cluster file.
@@ -34,6 +40,7 @@ class SimulatedCluster final : public lab::Cluster {
   std::deque<SimulatedReplica> replicas_;
   // In the order of the layout.
   std::vector<lab::Node*> nodes_;
+  double steady_core_count_ = 0;
   std::map<uint32_t, history::FinalCall> final_calls_;
 };
 

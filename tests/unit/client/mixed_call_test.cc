@@ -270,11 +270,13 @@ TEST_P(MixedCallTest, RequestedKeyframesStayWithinADeepPolicerAfterADip) {
 
 // The excess depends on the phase of the keyframes.
 using MixedCallLoadKnownIssueTest = MixedCallTest;
-INSTANTIATE_TEST_SUITE_P(Seeds, MixedCallLoadKnownIssueTest, ::testing::Values(1558));
+INSTANTIATE_TEST_SUITE_P(Seeds, MixedCallLoadKnownIssueTest, ::testing::Values(1558, 1579));
 
 TEST_P(MixedCallLoadKnownIssueTest, LargeKeyframesStayWithinADeepShaperAfterALastingFall) {
   const Outcome outcome = run_call({kShapedUplink, kScreen, kLastingFall, {2, 3}});
-  testing::expect_known_issue([&] { EXPECT_LE(outcome.peak_load, 1); });
+  const auto expect_load = [&] { EXPECT_LE(outcome.peak_load, 1); };
+  // 6 of the 60 seeds from 1558 show it.
+  GetParam() == 1579 ? testing::expect_known_issue(expect_load) : expect_load();
 }
 
 using MixedCallKnownIssueTest = MixedCallTest;

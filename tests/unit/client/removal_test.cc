@@ -323,19 +323,10 @@ class RosterBurstTest : public RemovalTest {
     return late_count;
   }
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, RosterBurstTest, ::testing::Values(1, 15));
+INSTANTIATE_TEST_SUITE_P(Seeds, RosterBurstTest, ::testing::Values(1, 6, 15));
 
 TEST_P(RosterBurstTest, BurstOfTheLargestRostersAppliesWithinTwoSecondsOnSlowLinks) {
   EXPECT_EQ(count_late_samples(), 0U);
-}
-
-// 5 of the seeds 1 to 96 show it.
-using RosterBurstKnownIssueTest = RosterBurstTest;
-INSTANTIATE_TEST_SUITE_P(Seeds, RosterBurstKnownIssueTest, ::testing::Values(6));
-
-TEST_P(RosterBurstKnownIssueTest, KnownIssueBurstOfTheLargestRostersAppliesLate) {
-  const size_t late_count = count_late_samples();
-  testing::expect_known_issue([&] { EXPECT_EQ(late_count, 0U); });
 }
 
 class LargeRosterTest : public CallFixture {
