@@ -29,4 +29,6 @@ bool Aead::open(uint64_t /*nonce*/, ByteView /*associated_data*/, MutableBytes m
 
 void Aead::prefetch_key() const {}
 
+void Aead::add_to_working_set(WorkingSet& /*set*/) const {}
+
 }  // namespace listcast::crypto
