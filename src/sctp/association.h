@@ -47,8 +47,8 @@ class Association {
   std::optional<Message> receive_message();
   // See Receiver.
   void hold_messages(uint64_t position);
-  void hold_partial_messages() {
-    if (receiver_) receiver_->hold_partial_messages();
+  void hold_partial_messages(bool is_held) {
+    if (receiver_) receiver_->hold_partial_messages(is_held);
   }
   bool has_split_message() const { return receiver_ && receiver_->has_split_message(); }
   uint64_t get_acknowledged_position() const {

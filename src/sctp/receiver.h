@@ -39,9 +39,9 @@ class Receiver {
   std::optional<Message> take_message();
   // Messages from `position` on stay unacknowledged. UINT64_MAX holds none, and 0 ends all SACKs.
   void hold_messages(uint64_t position) { held_position_ = position; }
-  // From now on, the beginning of a message above the peer's congestion window stays
+  // While `is_held`, the beginning of a message above the peer's congestion window stays
   // unacknowledged too, so that the rest of it goes to the next endpoint.
-  void hold_partial_messages() { holds_partial_messages_ = true; }
+  void hold_partial_messages(bool is_held) { holds_partial_messages_ = is_held; }
   // Whether the peer has forgotten the beginning of a reliable message that is still arriving.
   bool has_split_message() const {
     return partial_message_ && partial_message_->is_reliable &&

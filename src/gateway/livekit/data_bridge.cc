@@ -194,14 +194,18 @@ void LiveKitDataBridge::update_state(TimePoint now) {
   if (input_.has_reliable_packets()) state.set_has_reliable_packets(true);
   if (input_.has_numbered_packets()) state.set_has_numbered_packets(true);
   const bool has_gap_blocks = transports_.back().channels.get_association().has_gap_blocks();
-  if (has_gap_blocks) state.set_has_gap_blocks(true);
+  if (has_gap_blocks || now >= gap_blocks_end_time_) {
+    state.set_has_gap_blocks(has_gap_blocks);
+    gap_blocks_end_time_ = kNever;
+  } else if (state.has_gap_blocks()) {
+    gap_blocks_end_time_ = std::min(gap_blocks_end_time_, now + kSafeStateDelay);
+  }
   if (has_gap_blocks || input_.has_released_messages() || pending_report_count_ > 0 ||
       release_notice_ == ReleaseNotice::kSent) {
     state.set_may_lose_messages(true);
     safe_time_ = kNever;
   } else if (now >= safe_time_) {
     state.set_may_lose_messages(false);
-    state.set_has_gap_blocks(false);
     release_notice_ = ReleaseNotice::kNone;
     safe_time_ = kNever;
   } else if (state.may_lose_messages()) {
@@ -291,8 +295,8 @@ void LiveKitDataBridge::handle_timeout(TimePoint now) {
 }
 
 TimePoint LiveKitDataBridge::get_next_deadline() const {
-  TimePoint deadline =
-      std::min({input_.get_next_deadline(), safe_time_, progress_time_, repetition_deadline_});
+  TimePoint deadline = std::min({input_.get_next_deadline(), safe_time_, gap_blocks_end_time_,
+                                 progress_time_, repetition_deadline_});
   for (const Transport& transport : transports_) {
     if (transport.is_started)
       deadline = std::min(deadline, transport.channels.get_association().get_next_deadline());

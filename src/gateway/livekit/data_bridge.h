@@ -59,7 +59,7 @@ class LiveKitDataBridge {
   bool is_completing_message(TimePoint now) const {
     return input_.is_completing_message(now) || pending_report_count_ > 0;
   }
-  void stop_acknowledgements() { input_.stop_acknowledgements(); }
+  void stop_acknowledgements(TimePoint now) { input_.stop_acknowledgements(now); }
   void handle_timeout(TimePoint now);
   TimePoint get_next_deadline() const;
 
@@ -130,6 +130,8 @@ class LiveKitDataBridge {
   StateSummary saved_summary_{};
   // When DataState.may_lose_messages becomes false.
   TimePoint safe_time_ = kNever;
+  // When DataState.has_gap_blocks becomes false.
+  TimePoint gap_blocks_end_time_ = kNever;
   // Whether the next message may be one that an earlier gateway has passed on.
   bool expects_repetitions_ = false;
   // When that ends, for a client that answers no request.

@@ -9,6 +9,12 @@ namespace listcast::gateway {
 namespace {
 
 constexpr int kMaxJoinBoundaryCount = 8;
+// Both count from the request to move. The second leaves time within a drain's default timeout.
+constexpr Duration kAcknowledgementStopDuration = 1s;
+constexpr Duration kForcedReleaseDelay = 3s;
+// Of a message before its forced release. The other recipients get it meanwhile, and the client's
+// shortest retransmission timeout is longer.
+constexpr Duration kMinHoldDuration = 300ms;
 
 std::vector<std::string> list_recipients(const livekit::proto::DataPacket& packet,
                                          const RosterInfo& roster) {
@@ -38,7 +44,11 @@ void LiveKitDataInput::read_packets(TimePoint now) {
   sctp::Association& association = channels_.get_association();
   if (association.take_loss()) options_.report_failure({{"reason", "interrupted"}});
   release_messages(now);
-  if (is_stopped_) return association.hold_messages(0);
+  if (stop_end_time_) {
+    if (now < *stop_end_time_) return association.hold_messages(0);
+    stop_end_time_.reset();
+    association.hold_partial_messages(false);
+  }
   const auto held = pending_messages_.upper_bound(released_id_);
   const uint64_t blocked_position =
       blocked_submission_ ? blocked_submission_->position : UINT64_MAX;
@@ -74,19 +84,28 @@ void LiveKitDataInput::release_messages(TimePoint now) {
 
 TimePoint LiveKitDataInput::get_release_time() const {
   const auto held = pending_messages_.upper_bound(released_id_);
-  if (held == pending_messages_.end() || is_migrating_) return kNever;
+  if (held == pending_messages_.end()) return kNever;
+  const TimePoint forced_time =
+      std::max(forced_release_time_, held->second.submission_time + kMinHoldDuration);
   // Without a recipient that lacks the message, its result is about to follow.
   const TimePoint time = core_.get_data_progress_time(held->first);
-  return time != TimePoint::min() ? time + client::kDataSilenceTimeout : kNever;
+  if (time == TimePoint::min() || is_migrating_) return forced_time;
+  return std::min(forced_time, time + client::kDataSilenceTimeout);
 }
 
 TimePoint LiveKitDataInput::get_next_deadline() const {
-  return awaits_release_ ? kNever : get_release_time();
+  return std::min({awaits_release_ ? kNever : get_release_time(), stop_end_time_.value_or(kNever),
+                   blocked_submission_ ? forced_release_time_ : kNever});
 }
 
 void LiveKitDataInput::prepare_migration() {
   is_migrating_ = true;
-  channels_.get_association().hold_partial_messages();
+  channels_.get_association().hold_partial_messages(true);
+}
+
+void LiveKitDataInput::stop_acknowledgements(TimePoint now) {
+  stop_end_time_ = now + kAcknowledgementStopDuration;
+  forced_release_time_ = now + kForcedReleaseDelay;
 }
 
 bool LiveKitDataInput::is_completing_message(TimePoint now) const {
@@ -129,9 +148,9 @@ bool LiveKitDataInput::submit_message(TimePoint now, const Submission& submissio
       origin.last_member_id = std::min(origin.last_member_id, boundary.last_member_id());
   }
   const DataSendResult result = core_.send_data(now, as_bytes(payload), options, origin);
-  if (result.error == ErrorCode::kQueueFull) return false;
+  if (result.error == ErrorCode::kQueueFull && now < forced_release_time_) return false;
   if (options.is_reliable && result.error == ErrorCode::kOk) {
-    pending_messages_[origin.id] = {sequence, options.topic, position};
+    pending_messages_[origin.id] = {sequence, options.topic, position, now};
     last_id_ = origin.id;
     last_position_ = position;
     has_activity_ = true;

@@ -17,7 +17,8 @@ inline constexpr std::string_view kGatewayIdentityPrefix = "listcast.gateway.";
 
 // Passes a LiveKit client's data packets to its client core. A reliable one stays unacknowledged
 // until its recipients have it, so that the client retransmits it to its next gateway, and a slow
-// recipient slows the client. It is released earlier only if all that lack it are silent.
+// recipient slows the client. It is released earlier only if all that lack it are silent, or if the
+// client cannot move otherwise.
 class LiveKitDataInput {
  public:
   struct Options {
@@ -43,8 +44,10 @@ class LiveKitDataInput {
   void prepare_migration();
   // Whether the client has forgotten a message, or part of one, that this gateway can complete.
   bool is_completing_message(TimePoint now) const;
-  // Nothing more is acknowledged, so a checkpoint tells the next gateway exactly where to start.
-  void stop_acknowledgements() { is_stopped_ = true; }
+  // The client is asked to move. Nothing more is acknowledged, so a checkpoint tells the next
+  // gateway exactly where to start. Rust's SDK moves only after its pending sends, which wait for
+  // SACKs while its buffer is full. So SACKs return after a timeout, and later wait for no result.
+  void stop_acknowledgements(TimePoint now);
   // Of read_packets.
   TimePoint get_next_deadline() const;
 
@@ -73,16 +76,17 @@ class LiveKitDataInput {
     uint32_t sequence = 0;
     std::string topic;
     uint64_t position = 0;
+    TimePoint submission_time;
   };
 
   // Returns nothing for a packet that is invalid, repeated, or addressed to the gateway.
   std::optional<Submission> read_submission(const sctp::ChannelMessage& message);
-  // Returns false if the core's queue is full.
+  // Returns false if the core's queue is full, before forced_release_time_.
   bool submit_message(TimePoint now, const Submission& submission);
   uint64_t assign_id(const Submission& submission);
   void record_joins();
   void release_messages(TimePoint now);
-  // Returns when the first held message's recipients count as silent, or kNever.
+  // Returns when the first held message is released without its result, or kNever.
   TimePoint get_release_time() const;
 
   client::ClientCore& core_;
@@ -90,7 +94,10 @@ class LiveKitDataInput {
   livekit::state::DataState& state_;
   const Options options_;
   bool is_migrating_ = false;
-  bool is_stopped_ = false;
+  // Until then, nothing is acknowledged. Absent while SACKs are sent.
+  std::optional<TimePoint> stop_end_time_;
+  // From then on, no recipient delays the SACKs of a client that has yet to move.
+  TimePoint forced_release_time_ = kNever;
   bool has_reliable_packets_ = false;
   bool has_activity_ = false;
   uint32_t last_sequence_ = 0;

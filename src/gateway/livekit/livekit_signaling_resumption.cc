@@ -123,7 +123,7 @@ bool LiveKitSignaling::has_failed_path() {
 void LiveKitSignaling::request_resumption() {
   migration_time_ = path_check_time_ = kNever;
   is_resumption_requested_ = true;
-  data_->stop_acknowledgements();
+  data_->stop_acknowledgements(now_);
   refresh_token();
   // Android's SDK, and any older one, resumes only when its WebSocket closes.
   const lk::ClientInfo& client = join_request_.client_info();

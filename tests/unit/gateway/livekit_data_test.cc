@@ -75,6 +75,12 @@ class LiveKitDataTest : public client::CallFixture {
     return participant;
   }
 
+  // As a drain does.
+  void request_move() {
+    bridge_.value().prepare_migration();
+    bridge_.value().stop_acknowledgements(now());
+  }
+
   // Moves the client, and the second member, which then refuses repetitions.
   void move_members() {
     for (const size_t index : {0, 1}) {
@@ -97,6 +103,13 @@ class LiveKitDataTest : public client::CallFixture {
       entry.set_last_seq(packet.sequence());
     }
     return state;
+  }
+
+  // Returns the `call_id` of the short form of a sid, and that of the long one.
+  std::array<uint64_t, 2> list_sid_call_ids() {
+    const uint64_t call_id = participants_[0].core.get_roster().call_id;
+    EXPECT_NE(call_id, 0);
+    return {0, call_id};
   }
 
   uint64_t get_acknowledged_count() const {
@@ -209,6 +222,53 @@ TEST_P(LiveKitDataTest, RecipientThatConfirmsNothingStallsTheSenderOnce) {
     run_steps(300ms);
     EXPECT_EQ(get_acknowledged_count(), sequence);
   }
+}
+
+// Rust's SDK does not move while a send waits for room in its buffer.
+TEST_P(LiveKitDataTest, AcknowledgementsReturnForAClientThatDoesNotMove) {
+  start_bridge();
+  request_move();
+  // It exceeds the congestion window, so it needs a SACK within the message.
+  lk::DataPacket packet;
+  packet.mutable_user()->set_payload(std::string(kMaxDataBytes, 'x'));
+  ASSERT_TRUE(client_.send_message(now(), {kReliableLabel, packet.SerializeAsString()}, true));
+  run_steps(950ms);
+  EXPECT_EQ(get_acknowledged_count(), 0);
+  run_steps(1s);
+  EXPECT_EQ(get_acknowledged_count(), 1);
+  for (const size_t index : {1, 2}) EXPECT_THAT(participants_[index].data_messages, SizeIs(1));
+  EXPECT_FALSE(saved_state_.may_lose_messages());
+}
+
+TEST_P(LiveKitDataTest, PausedRecipientDoesNotPreventAMoveAndTheLossIsReported) {
+  add_remote_endpoint();
+  start_bridge();
+  send_packet(1);
+  request_move();
+  run_steps(2950ms);
+  EXPECT_EQ(get_acknowledged_count(), 0);
+  run_steps(100ms);
+  EXPECT_EQ(get_acknowledged_count(), 1);
+  send_packet(2);
+  run_steps(350ms);
+  EXPECT_EQ(get_acknowledged_count(), 2);
+  EXPECT_THAT(participants_[1].data_messages, SizeIs(2));
+  start_bridge({.state = saved_state_, .is_resumed = true});
+  EXPECT_THAT(take_failures(), ElementsAre(R"({"reason":"interrupted"})"));
+}
+
+TEST_P(LiveKitDataTest, FullQueueDoesNotPreventAMove) {
+  add_remote_endpoint().core.set_data_paused(now(), true);
+  while (participants_[0].core.send_data(now(), {}, {"", {"member 3"}}).error == ErrorCode::kOk) {
+  }
+  start_bridge({.connection_index = 1});
+  send_packet(1);
+  request_move();
+  run_steps(2950ms);
+  EXPECT_EQ(get_acknowledged_count(), 0);
+  run_steps(100ms);
+  EXPECT_EQ(get_acknowledged_count(), 1);
+  EXPECT_THAT(take_failures(), ElementsAre(HasSubstr("queue_full")));
 }
 
 TEST_P(LiveKitDataTest, KeepsOneWindowPerSenderForAClientWithoutDataChannels) {
@@ -400,6 +460,24 @@ TEST_P(LiveKitDataTest, SavesThatAnAssociationHasGapBlocks) {
   EXPECT_TRUE(saved_state_.has_gap_blocks());
 }
 
+// Otherwise the next gateway has the connection rebuilt.
+TEST_P(LiveKitDataTest, SavesTheEndOfGapBlocksWhileAReleasedMessageHasNoResult) {
+  add_remote_endpoint();
+  start_bridge();
+  send_packet(1);
+  run_steps(1ms);
+  lk::DataPacket packet;
+  packet.mutable_user()->set_payload(std::string(1050, 'x'));
+  for (int index = 0; index < 4; ++index)
+    ASSERT_TRUE(client_.send_message(now(), {kReliableLabel, packet.SerializeAsString()}, true));
+  std::ranges::reverse(to_gateway_);
+  run_steps(100ms);
+  ASSERT_TRUE(saved_state_.has_gap_blocks());
+  run_steps(2s);
+  EXPECT_FALSE(saved_state_.has_gap_blocks());
+  EXPECT_TRUE(saved_state_.may_lose_messages());
+}
+
 TEST_P(LiveKitDataTest, ReportsAResumptionBeforeTheFirstPacketOfAnSdkThatWouldDropIt) {
   start_bridge({.needs_first_packet = true});
   EXPECT_TRUE(received_packets_.at(0).has_rpc_request());
@@ -464,29 +542,35 @@ TEST_P(LiveKitDataTest, ActiveSenderWithoutRpcsMayRepeatMessagesUntilATimeout) {
 }
 
 TEST_P(LiveKitDataTest, RepeatsNothingThatTheSyncStateNames) {
-  start_bridge();
-  lk::SyncState state;
-  lk::DataChannelReceiveState& entry = *state.add_datachannel_receive_states();
-  entry.set_publisher_sid(livekit::format_participant_sid(0, 2));
-  entry.set_last_seq(5);
-  bridge_.value().restore_channels(state);
-  for (const uint64_t id : {5, 6})
-    bridge_.value().deliver_message(now(), {{.sender_id = 2, .message_id = id}});
-  run_steps(10ms);
-  ASSERT_THAT(received_packets_, SizeIs(1));
-  EXPECT_EQ(received_packets_[0].sequence(), 6);
+  for (const uint64_t call_id : list_sid_call_ids()) {
+    received_packets_.clear();
+    start_bridge({.state = saved_state_, .call_id = call_id});
+    lk::SyncState state;
+    lk::DataChannelReceiveState& entry = *state.add_datachannel_receive_states();
+    entry.set_publisher_sid(livekit::format_participant_sid(call_id, 2));
+    entry.set_last_seq(5);
+    bridge_.value().restore_channels(state);
+    for (const uint64_t id : {5, 6})
+      bridge_.value().deliver_message(now(), {{.sender_id = 2, .message_id = id}});
+    run_steps(10ms);
+    ASSERT_THAT(received_packets_, SizeIs(1)) << call_id;
+    EXPECT_EQ(received_packets_[0].sequence(), 6);
+    EXPECT_EQ(received_packets_[0].participant_sid(), entry.publisher_sid());
+  }
 }
 
 TEST_P(LiveKitDataTest, OlderSdkSendsWithoutNumbersAndNamesRecipientsBySid) {
   start_bridge();
   const uint32_t member_id = participants_[2].core.get_member_id().value_or(0);
-  for (const char* suffix : {"", "", "0"})
-    send_packet(0, livekit::format_participant_sid(0, member_id) + suffix);
-  run_steps(200ms);
-  EXPECT_THAT(participants_[1].data_messages, IsEmpty());
-  EXPECT_THAT(participants_[2].data_messages, SizeIs(2));
-  EXPECT_THAT(take_failures(), ElementsAre(HasSubstr("unconfirmed")));
-  EXPECT_FALSE(saved_state_.has_numbered_packets());
+  for (const uint64_t call_id : list_sid_call_ids()) {
+    for (const char* suffix : {"", "", "0"})
+      send_packet(0, livekit::format_participant_sid(call_id, member_id) + suffix);
+    run_steps(200ms);
+    EXPECT_THAT(participants_[1].data_messages, IsEmpty());
+    EXPECT_THAT(std::exchange(participants_[2].data_messages, {}), SizeIs(2)) << call_id;
+    EXPECT_THAT(take_failures(), ElementsAre(HasSubstr("unconfirmed")));
+    EXPECT_FALSE(saved_state_.has_numbered_packets());
+  }
 }
 
 }  // namespace
