@@ -12,6 +12,8 @@
 Waiting for each browser to appear elsewhere was rejected: it lists those that hang up, and misses those that fail over. A relay promises only from 3 s into its drain, since until then it also lists the calls that have moved; an earlier kill costs them a failover and has no row.
 `test_killed_drain.py` shows both. A monitored drain of a gateway ends up to 2.5 s later.
 
+**Open.** A host that dies or hangs refuses no connection, so only moves prove its failure, also in a drain (`KnownIssueHostFailureDuringADrainListsTheCallsThatCannotMove`). A relay's early kill has `test_relay_that_is_killed_early_lists_the_call_that_has_not_moved`.
+
 **Tests.** `FailureListsTheCallsThatFoundNoOtherGateway` fails without the fix. `MoveOfAMinorityOfTheCallsProvesNoFailure` checks the bound.
 
 **Cost.** While a gateway of which few calls have moved is silent, `call history` exits with 3.

@@ -67,15 +67,17 @@ BackupShard merge_surviving_disks(std::span<const ShardSnapshot> snapshots) {
 }
 
 void adopt_later_values(Backup& backup, const Backup& disks, std::string_view excluded_call_name) {
-  // A restore onto blank disks changes the id, and the ballots of two histories have no order.
-  if (backup.directory_id != disks.directory_id) return;
+  // A restore onto blank disks changes the id, and starts above the ballots of its file. The
+  // ballots alone do not tell whether `disks` or `backup` is of the later history.
+  const bool is_same_history = backup.directory_id == disks.directory_id;
   for (const auto& [index, disk] : disks.shards) {
     const auto shard = backup.shards.find(index);
     if (shard == backup.shards.end() || disk.source != BackupSource::kOneTimeline) continue;
     ShardContent& content = shard->second.content;
     for (const auto& [name, accepted] : disk.content.values) {
       if (accepted.first.counter <= content.purge_floor ||
-          get_call_name(name) == excluded_call_name)
+          get_call_name(name) == excluded_call_name ||
+          (!is_same_history && accepted.second->change_ms() <= backup.time_ms))
         continue;
       auto& latest = content.values[name];
       if (accepted.first > latest.first) latest = accepted;

@@ -33,9 +33,9 @@ std::optional<uint64_t> find_common_ancestor(std::span<const ShardSnapshot> snap
 // Merges the copies that the disks of a stopped shard hold.
 BackupShard merge_surviving_disks(std::span<const ShardSnapshot> snapshots);
 
-// Replaces each value of `backup` with any later one that an intact disk of the same directory
-// holds, so that a restore undoes no change that is left. The registers of `excluded_call_name`
-// stay.
+// Replaces each value of `backup` with any later one that an intact disk holds, so that a restore
+// undoes no change that is left. The registers of `excluded_call_name` stay. Requires
+// have_common_origin, unless `disks` are blank.
 void adopt_later_values(Backup& backup, const Backup& disks, std::string_view excluded_call_name);
 
 // Throws BackupError if `backup` lacks the shard, or does not suit `options`.

@@ -94,7 +94,9 @@ void BrowserSession::handle_close(TimePoint now) {
 
 void BrowserSession::close_session() {
   if (state_ == State::kClosed) return;
-  if (state_ == State::kActive && is_member()) {
+  // The kernel also closes the WebSocket of a killed process, but sends no close frame.
+  if (state_ == State::kActive && is_member() &&
+      (client_->core.is_superseded() || signaling_->get_websocket().get_peer_close_reason())) {
     resources_.departures.push_back({get_member_hop(client_->core),
                                      media_.get_ice_session().get_address(), get_datagram_time(),
                                      now_});

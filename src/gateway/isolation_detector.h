@@ -8,7 +8,7 @@
 
 namespace listcast::gateway {
 
-// A member whose session has closed without a leave or a handover.
+// A member that was superseded or has sent a close frame, without a leave or a handover.
 struct Departure {
   telemetry::Hop member;
   SocketAddress address;

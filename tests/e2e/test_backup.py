@@ -16,7 +16,6 @@ import pytest
 
 import listcast
 from harness.local_cluster import LISTCAST, Cluster, run_listcast, start_process, wait_until
-from known_issue import check_correct_behavior, mark_known_issue
 
 # Five nodes hold three replicas per shard, so a loss of two disks stops only some shards.
 NODES = [f"site-{index}-directory-0" for index in range(5)]
@@ -146,8 +145,7 @@ def test_backup_beside_a_dead_node_restores_a_total_loss(directory, context, tmp
             listcast.Client(context, token).join().wait()
 
 
-@pytest.mark.parametrize("has_total_loss", [
-    False, pytest.param(True, marks=mark_known_issue("the disk has another directory id"))])
+@pytest.mark.parametrize("has_total_loss", [False, True])
 def test_restore_of_a_file_keeps_the_later_kicks_of_the_remaining_disk(
         make_cluster, tmp_path, has_total_loss):
     cluster = make_cluster(site_count=1, replica_count=3)
@@ -172,7 +170,7 @@ def test_restore_of_a_file_keeps_the_later_kicks_of_the_remaining_disk(
         start_nodes(cluster, names[1:])
         cluster.run_command("directory", "restore", backup, "--keep-members", cwd=tmp_path)
         members = cluster.run_json("call", "show", "demo")["members"]
-        check_correct_behavior([member["identity"] for member in members] == ["ann"])
+        assert [member["identity"] for member in members] == ["ann"]
         with pytest.raises(listcast.ListcastError, match="kick"):
             listcast.Client(context, tokens[1]).join().wait()
 

@@ -54,7 +54,10 @@ class MemoryBrowser final : private browser::Network, private browser::SessionLi
    public:
     explicit WebSocketEnd(std::shared_ptr<MemoryWebSocket> websocket)
         : websocket_(std::move(websocket)) {}
-    ~WebSocketEnd() override { websocket_->close(); }
+    ~WebSocketEnd() override {
+      if (!websocket_->is_closed) websocket_->peer_close_reason = "";
+      websocket_->close();
+    }
 
     void send_text(std::string text) override { websocket_->to_gateway.push_back(std::move(text)); }
     std::optional<browser::WebSocketEvent> take_event() override {

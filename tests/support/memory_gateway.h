@@ -15,10 +15,12 @@ struct MemoryWebSocket final : http::WebSocket {
   void send_binary(std::string message) override { send_text(std::move(message)); }
   size_t get_queued_size() const override { return 0; }
   void close() override { is_closed = true; }
+  std::optional<std::string> get_peer_close_reason() const override { return peer_close_reason; }
 
   std::deque<std::string> to_browser;
   std::deque<std::string> to_gateway;
   bool is_closed = false;
+  std::optional<std::string> peer_close_reason;
 };
 
 class MemoryGateway final : private gateway::Host {

@@ -105,6 +105,11 @@ void PendingWebSocket::set_close_reason(const std::string& reason) {
   if (websocket_) websocket_->set_close_reason(reason);
 }
 
+std::optional<std::string> PendingWebSocket::get_peer_close_reason() const {
+  const std::lock_guard lock(mutex_);
+  return websocket_ && !delegates_receipts_ ? websocket_->get_peer_close_reason() : std::nullopt;
+}
+
 void PendingWebSocket::omit_close_frame() {
   const std::lock_guard lock(mutex_);
   has_close_frame_ = false;

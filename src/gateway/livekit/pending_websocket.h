@@ -37,6 +37,8 @@ class PendingWebSocket final : public http::WebSocket,
   void close() override;
   void omit_close_frame() override;
   void set_close_reason(const std::string& reason) override;
+  // Absent for a SignalingForwarder, which also sends a close frame for a client that has not.
+  std::optional<std::string> get_peer_close_reason() const override;
   void mark_authorized() override;
 
  private:

@@ -69,6 +69,8 @@ class GatewayProcess::WebSocket final : public http::WebSocket {
     channel_->send_to_browser({kClose});
     process_.receive_event(channel_, {kClose});
   }
+  // A channel does not tell a close frame from an abort.
+  std::optional<std::string> get_peer_close_reason() const override { return ""; }
 
  private:
   GatewayProcess& process_;

@@ -57,6 +57,44 @@ TEST_F(BackupTest, EveryTruncationAndEveryFlippedBitIsRefusedWithItsCause) {
   }
 }
 
+TEST_F(BackupTest, DiskOfAnEarlierHistoryReplacesNoValueDespiteHigherBallots) {
+  start_cluster();
+  join("alice");
+  const Backup first = take_backup();
+  for (int index = 0; index < 5; ++index) join("guest " + std::to_string(index));
+  Backup disks = take_backup();
+  for (auto& [index, shard] : disks.shards) {
+    shard.source = BackupSource::kOneTimeline;
+    for (auto& [name, accepted] : shard.content.values) accepted.first.counter += 1ULL << 40;
+  }
+  restore_backup(first, /*keeps_members=*/true);
+  kick_identity("alice");
+  Backup backup = take_backup();
+  const std::string expected = encode_backup(backup);
+  adopt_later_values(backup, disks, "");
+  EXPECT_EQ(encode_backup(backup), expected);
+}
+
+TEST_F(BackupTest, KnownIssueRestoreKeepsTheKicksOfTwoHistories) {
+  start_cluster();
+  join("alice");
+  const std::array tokens{make_token("bob"), make_token("eve")};
+  const Backup first = take_backup();
+  run_for(1s);
+  kick_identity("bob");
+  Backup second = take_backup();
+  restore_backup(first, /*keeps_members=*/true);
+  kick_identity("eve");
+  Backup disks = take_backup();
+  for (auto& [index, shard] : disks.shards) shard.source = BackupSource::kOneTimeline;
+  adopt_later_values(second, disks, "");
+  restore_backup(second, /*keeps_members=*/true);
+  const auto admitted_count = std::ranges::count_if(
+      tokens, [&](const std::string& token) { return try_join(token) == RefusalReason::kNone; });
+  ASSERT_LE(admitted_count, 1);
+  testing::expect_known_issue([&] { EXPECT_EQ(admitted_count, 0); });
+}
+
 TEST(BackupFileTest, LaterFormatVersionIsNamed) {
   std::string bytes = frame_backup("");
   bytes.resize(bytes.size() - sizeof(Key));

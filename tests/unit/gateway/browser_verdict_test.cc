@@ -184,7 +184,7 @@ TEST_P(BrowserVerdictTest, BrowsersThatLeaveDoNotCutOffTheirGateway) {
   EXPECT_THAT(list_verdicts(), IsEmpty());
 }
 
-TEST_P(BrowserVerdictTest, KnownIssueBrowsersThatHangAndAreKilledDoNotCutOffTheirGateway) {
+TEST_P(BrowserVerdictTest, BrowsersThatHangAndAreKilledDoNotCutOffTheirGateway) {
   start_browsers();
   for (MemoryBrowser& browser : browsers_) browser.stop_timers();
   drop_datagrams(
@@ -194,10 +194,8 @@ TEST_P(BrowserVerdictTest, KnownIssueBrowsersThatHangAndAreKilledDoNotCutOffThei
   sample_for(kAttributionTimeout);
   for (testing::MemoryGateway& gateway : gateways_)
     ASSERT_EQ(gateway.get_core().get_status().member_count, 0);
-  testing::expect_known_issue([&] {
-    EXPECT_EQ(list_verdicts().count({VerdictKind::kUnreachable, HopType::kAllHomeLinks}), 0);
-    EXPECT_FALSE(telemetries_[0].get_status().is_cut_off_from_browsers);
-  });
+  EXPECT_EQ(list_verdicts().count({VerdictKind::kUnreachable, HopType::kAllHomeLinks}), 0);
+  EXPECT_FALSE(telemetries_[0].get_status().is_cut_off_from_browsers);
 }
 
 TEST_P(BrowserVerdictTest, KnownIssueDownlinkThatDropsAVideoFromItsStartIsLossy) {

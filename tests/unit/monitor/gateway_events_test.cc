@@ -5,6 +5,7 @@
 #include "monitor/call_trace.h"
 #include "monitor/relay_poller.h"
 #include "monitor/wall_clock.h"
+#include "tests/support/known_issue.h"
 
 namespace listcast::monitor {
 namespace {
@@ -108,6 +109,15 @@ TEST_F(GatewayEventsTest, KillDuringADrainListsTheCallsThatHadNotMoved) {
   standby.answer_poll({kFirstCall}, 0);
   gateway.fail_polls();
   EXPECT_THAT(gateway.take_outage_calls(), ::testing::Contains(kSecondCall));
+}
+
+// The failed polls get no refused connection, and the only move precedes them by 5 s.
+TEST_F(GatewayEventsTest, KnownIssueHostFailureDuringADrainListsTheCallsThatCannotMove) {
+  gateway.answer_poll({kFirstCall, kSecondCall}, 60, json::array(), /*is_draining=*/true);
+  standby.answer_poll({kFirstCall}, 5);
+  gateway.fail_polls();
+  const std::vector<std::string> call_ids = gateway.take_outage_calls();
+  testing::expect_known_issue([&] { EXPECT_THAT(call_ids, ::testing::Contains(kSecondCall)); });
 }
 
 TEST_F(GatewayEventsTest, ShortStallExplainsOnlyTheStartOfALinksSilence) {
