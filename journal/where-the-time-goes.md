@@ -7,6 +7,87 @@ publishes an audio track, subscribes to the others and keeps a standby, but send
 
 ## The table: full size
 
+The commit "Keep relays and gateways while a shared queue overflows", with 199,188 browsers, 600 relays, 215 gateways and 20 directory nodes on 401 virtual machines with 1,944 cores. 500 calls had audio, and 50 more had video too.
+**The run was worse at its tail than [that of 0.6.0](#release-060-at-full-size) on other machines**, whose figures are in parentheses. Only [the eighth](#an-eighth-beside-release-060) is a paired comparison.
+
+- 294 machines were late or dropped datagrams. Three servers' tunnels lacked links to some peers at the end.
+- **The lab aborted on three participant machines**, whose 3,600 browsers are in no figure. Their reasons were not kept. When they stopped is unknown, and it may have counted as false blame.
+- **One participant machine lost 58% of its time to its host.** Some of its joins and failovers never finished, and 19 of its members were removed unrequested, presumably as silent. It is left out of the first two tables.
+
+| Phase | Elapsed, s: 50% of the machines | 90% | Last | Limit, s; counted as [below](#release-060-at-full-size) |
+|---|---|---|---|---|
+| Start of 835 nodes | 2.0 | 3.1 | 4.5 | 0.3 |
+| The initial joins, which the lab paces to 58 s | 60 | 63 | 73 | 3.5 |
+| A burst of 8,337 joins in 5 s, with the slow machine | 5.4 | 5.7 | Never | 5.2 |
+| Failover of 31,323 browsers | 1.6 (1.5) | 2.3 (2.5) | 6.4 (11.7) | 0.42 |
+| The site's 61 nodes return | 0.34 | 0.42 | 0.47 | 0.1 |
+
+| Single request, ms | Steady: median | Slowest 1% | After the loss: median | Slowest 1% | Slowest |
+|---|---|---|---|---|---|
+| A packet's added delay | 14 (15) | 290 (330) | 30 (33) | 1,110 (796) | 7,920 |
+| Join | 314 (401) | 881 (1,210) | 960 (931) | 4,710 (5,520) | 7,770 |
+| First media | 496 (593) | 1,510 (1,880) | 1,200 (1,190) | 4,700 (5,210) | 4,700 |
+| Membership change | 0 | 70 (64) | 0 | 164 (161) | 1,870 (5,200) |
+| Failover, until the next connection | | | 661 (634) | 1,580 (1,700) | 6,310 |
+| The longest audio gap of a flow through the lost site | | | 1,150 (893) | 3,950 (2,630) | 4,480 (3,800) |
+| The same of another flow | 49 (80) | 375 (617) | 139 (138) | 1,370 (957) | 3,490 |
+
+| Share of the machines' time, % | User | Kernel and interrupts | Of these two: tunnels | Disk | Steal | Idle |
+|---|---|---|---|---|---|---|
+| Relays and gateways: steady | 12 | 27 | 14 | 0 | 8 | 53 |
+| The 5 s after the loss | 20 | 33 | 20 | 0 | 7 | 40 |
+| Directory: steady | 12 | 19 | 12 | 0.9 | 3 | 66 |
+| The 5 s after the loss | 22 | 30 | 23 | 0.7 | 5 | 43 |
+| Participants: steady | 16 | 36 | 32 | 0 | 7 | 42 |
+| The 5 s after the loss | 21 | 38 | 32 | 0 | 7 | 35 |
+
+| Cores: user + kernel; threads in the run queue | Steady | Burst | After the loss |
+|---|---|---|---|
+| Gateways | 118 + 59; 88 | 132 + 63; 111 | 164 + 70; 194 |
+| Relays | 15 + 18; 42 | 16 + 18; 47 | 23 + 23; 93 |
+| Directory | 2.3 + 1.4; 1.5 | 3.3 + 1.8; 2.8 | 5.7 + 2.0; 6.7 |
+| The lab | 128 + 100; 196 | 142 + 108; 242 | 171 + 129; 307 |
+
+**Why the last were last.**
+
+| Tail | The last machine | Whose it is |
+|---|---|---|
+| Joins and failovers that never finished; a change of 65 s; the 19 removals | 58% steal | The machine's |
+| A change of 35 s, a gap of 31 s and a join of 29 s during the outage | 24 to 42% steal, and its generator over 100 ms late at p99 | Presumably the machine's; not traced |
+| Without these two: a failover of 6.3 s, and a change of 6.2 s at the return | 80% busy, 7% steal | A saturated machine |
+| The gap of 4.5 s at the loss | 29% steal | Presumably the machine's |
+| A median gap of 1.15 s, and 1% of them over 3.9 s, on 98 machines | | **The product's.** The next connection is there after 0.66 s, so the time goes after it. It was not traced. |
+
+**What stands in the way.**
+
+| Goal | Obstacle | Measurement |
+|---|---|---|
+| 90% of the browsers connected in 0.85 s | The gateways' run queues double after the loss, and the detection takes 0.375 s. | The lab gives only the median, 0.66 s, and the p99, 1.6 s. |
+| The directory's rate rises by at most half | [One registration per member](resumption-bursts.md) was extrapolated to give 1.4 times. **That was wrong.** The other requests of those seconds, such as those of 13,931 further moves and of the lost directory nodes' watchers, were not counted by kind. | From 66,000 to 151,000 requests per second, or 2.3 times (1.9), by the nodes' counters once per second. Datagrams: from 18,600 to 46,600, and 49,300 at the return. |
+| 99.9% delivery | Presumably the tunnels again. Some video never arrived. | 98.2% before the loss (97.7), and 96.2% from 5 s after it (95.8) |
+| No false blame | Not examined. The first was a relay that shares its machine with 14 others, 2 s after the loss. | 8 |
+
+### An eighth, beside release 0.6.0
+
+24,900 browsers on 54 machines, in the order new, old, new. Half of the machines or more were late in each run. The first two had too little time for their initial joins, so their last ones came in the warmup.
+
+| Measured | 0.6.0 | New, two runs |
+|---|---|---|
+| A steady join: median; p99, ms | 316; 718 | 264; 538 and 275; 539 |
+| Failover, until the next connection: median; p99; slowest, s | 0.73; 1.2; 1.8 | 0.69; 1.4; **3.4** and 0.72; 1.3; **4.0** |
+| The audio gap of a flow through the lost site: median; worst, s | 1.68; 3.3 | 1.24; 1.9 and 1.32; 3.3 |
+| The same of another flow: p99, s | 1.7 | 0.94 and 1.2 |
+| The slowest change, s | 3.9 | 1.6 and 0.9 |
+| Browsers that left a running gateway in the 5 s after the loss | 2,297 | 1,438 and 951 |
+| The directory's peak requests after the loss against before | 2.4 | 2.3 and 1.9 |
+| Cores of the gateways: steady; after the loss | 23.9; 30.9 | 21.8; 28.7 and 21.6; 28.9 |
+| A packet's added delay at p99, steady, ms | 64 | **132** and 48 |
+| Removals; false blames | 0; 0 | 0; 0 |
+
+Both slowest failovers were on machines with 33% steal.
+
+## Release 0.6.0 at full size
+
 Commit `9603a608`. 199,188 browsers, 600 relays, 215 gateways and 20 directory nodes on 401 virtual machines with 1,944 cores. 500 calls had audio, and 50 more had video too.
 Figures in parentheses are of the previous run, of `8b606ea1` on other machines, so they are no paired comparison. [An eighth](#an-eighth-before-and-after) has one.
 
@@ -72,7 +153,7 @@ The other 11 ms here are presumably tunnels and run queues; they were not measur
 
 The median failover is 0.63 s, against 0.45 s in simulated time. 15,022 browsers also left a running gateway in those 5 s (32,990).
 
-## What stands in the way
+### What stood in the way
 
 | Goal | Obstacle | Measurement |
 |---|---|---|
@@ -95,9 +176,9 @@ under 10,000. Each browser also has two WebSockets, and a process here may have 
 | 4. Does a fifth survive with [fewer pushes](bug-abandoned-watchers.md) and damped moves? | 85 machines, 336 cores | It survived the bursts, and **collapsed 20 s after the site's loss**. |
 | 5. Does the full size survive, with [fewer heartbeats](quiet-heartbeats.md) and 17% more cores per browser? | 401 machines | Yes, with a median audio gap of 1.9 s. Which of the two changes decided it is unknown. |
 | 6. With a real interface queue that overflows, is [the gateway blamed](bug-gateway-host-drops.md) instead of its links? Do [standbys in a near site](standby-in-another-site.md) and shared directory sessions hold with 25,000 browsers, beside the earlier code on the same machines? One machine has no such queue, and holds under 10,000. | 54 machines, an eighth of the target | [Mostly](#an-eighth-before-and-after). Too few queues overflowed to decide the first part. |
-| 7. Does the release keep P1, P3, P4 and P7 at the target's size, and does its monitor answer there? An eighth has a sixth of the relays, and too few overflowing machines. | 401 machines. The eighth's were up to 70% busy at the loss, so only the directory and the monitor get fewer cores. | [As above](#the-table-full-size): P1, P3 and P4 held, and the monitor answered in every 2 s. P7 was nearly kept. |
-| 8. Do the changes to joins, failover and overload shorten a site's loss beside release 0.6.0 on the same machines, and is the code ready for the full size? One machine holds under 10,000 browsers, and has no slow machines or tunnels. | 54 machines, an eighth | |
-| 9. Where does the time go at full size after those changes, and which part of the tail is the product's? | 401 machines | |
+| 7. Does the release keep P1, P3, P4 and P7 at the target's size, and does its monitor answer there? An eighth has a sixth of the relays, and too few overflowing machines. | 401 machines. The eighth's were up to 70% busy at the loss, so only the directory and the monitor get fewer cores. | [As above](#release-060-at-full-size): P1, P3 and P4 held, and the monitor answered in every 2 s. P7 was nearly kept. |
+| 8. Do the changes to joins, failover and overload shorten a site's loss beside release 0.6.0 on the same machines, and is the code ready for the full size? One machine holds under 10,000 browsers, and has no slow machines or tunnels. | 54 machines, an eighth | [In part](#an-eighth-beside-release-060), and nothing collapsed. |
+| 9. Where does the time go at full size after those changes, and which part of the tail is the product's? | 401 machines | [The table](#the-table-full-size) |
 
 ### An eighth, before and after
 
