@@ -121,7 +121,7 @@ TEST_P(BrowserVerdictTest, DeadDownlinkIsUnreachableDespiteModerateUplinkLoss) {
 TEST_P(BrowserVerdictTest, GatewayWithoutRelaysIsNotReadyUntilOneAnswers) {
   start_browsers();
   const TimePoint heal_time = now() + 20s;
-  drop_datagrams([&](const Datagram& datagram) {
+  drop_datagrams([this, heal_time](const Datagram& datagram) {
     const auto [low, high] =
         std::minmax({datagram.source.get_ipv4(), datagram.destination.get_ipv4()});
     return high == kFirstGatewayHost && low != high && now() < heal_time;
@@ -151,9 +151,10 @@ TEST_P(BrowserVerdictTest, GatewayWithoutRelaysHasAVerdictWithTheCallsThatLeftIt
 
 TEST_P(BrowserVerdictTest, GatewayThatNoBrowserReachesIsReportedUntilOneDoes) {
   start_browsers();
-  bool is_cut = true;
-  drop_datagrams([&](const Datagram& datagram) {
-    return is_cut && datagram.source.get_ipv4() >= kFirstBrowserHost &&
+  // The filter outlives the test's body.
+  const auto is_cut = std::make_shared<bool>(true);
+  drop_datagrams([is_cut](const Datagram& datagram) {
+    return *is_cut && datagram.source.get_ipv4() >= kFirstBrowserHost &&
            datagram.destination.get_ipv4() == kFirstGatewayHost;
   });
   sample_for(kAttributionTimeout);
@@ -162,7 +163,7 @@ TEST_P(BrowserVerdictTest, GatewayThatNoBrowserReachesIsReportedUntilOneDoes) {
               ElementsAre(Pair(VerdictKind::kUnreachable, HopType::kAllHomeLinks)));
   EXPECT_EQ(telemetries_[0].list_verdicts(now()).at(0).detail.calls.size(), 1);
   EXPECT_TRUE(telemetries_[0].get_status().is_cut_off_from_browsers);
-  is_cut = false;
+  *is_cut = false;
   add_browser(0);
   sample_for(4s);
   EXPECT_THAT(telemetries_[0].list_verdicts(now()), IsEmpty());
