@@ -50,6 +50,8 @@ Three runs each, alternated on another host, on which the steady generator neede
 | Generator late at p99; the limit is 2 ms | Over 100 ms, in all three | **Over 100, 2.40, 2.36 ms** |
 | Steady cores: generator; relays; directory | 9.5 to 9.9; 8.2 to 8.6; 1.3 to 1.4 | 7.5 to 7.8; 8.9 to 9.2; 1.7 to 1.8 |
 
+**This compares two setups.** An independent reviewer found the new CPU plan easier, and the new code has no finished run under the old one. So the gain in delivery cannot be credited to the product.
+
 **Cost.** Joins now wait instead of media: the earlier plan had 4.4 to 5.9 s at p99. A client without tracks whose two home relays fail stays in another site for 30 to 60 s, or until a track starts.
 
 **What stands in the way.** From 4 to 7 s after the loss the generator uses 15 cores, the relays 10.3 and the proxies and the monitor 1.9. The directory gets 2.9 of the 5.7 that it had before,
