@@ -2,10 +2,15 @@ listcast_add_library(sim_scenario listcast_sim listcast_gateway listcast_lab_run
 
 # Runs scenarios/<path>.json on simulated time, so the result does not depend on the machine's load.
 # The independent checker reads its history too, apart from the checks that EXCLUDE names.
+# SEED replaces the file's seed, and ends the test's name.
 function(listcast_add_scenario_test path)
-  cmake_parse_arguments(PARSE_ARGV 1 test "" "" EXCLUDE)
+  cmake_parse_arguments(PARSE_ARGV 1 test "" SEED EXCLUDE)
   list(TRANSFORM test_EXCLUDE PREPEND --exclude=)
   string(REPLACE "/" "." name scenario.${path})
+  if(test_SEED)
+    string(APPEND name .seed_${test_SEED})
+    list(APPEND test_UNPARSED_ARGUMENTS --seed ${test_SEED})
+  endif()
   add_test(NAME ${name} COMMAND /usr/bin/python3 -B -m independent_check.simulate ${test_EXCLUDE} --
     $<TARGET_FILE:listcast-sim> --scenario ${PROJECT_SOURCE_DIR}/scenarios/${path}.json
     ${test_UNPARSED_ARGUMENTS})
@@ -31,6 +36,8 @@ listcast_add_scenario_test(webrtc-faults)
 # These faults nearly stop home links.
 listcast_add_scenario_test(shared-link-faults EXCLUDE P5 "C5 offered")
 listcast_add_scenario_test(stability/link-stall EXCLUDE P5 "P8 99.9%")
+listcast_add_scenario_test(stability/link-stall SEED 14 EXCLUDE P5 "P8 99.9%")
+listcast_expect_failed_check(scenario.stability.link-stall.seed_14 0 "0[.]008")
 foreach(name failure-after-drain failure-between-stalls muted-uplink-cut site-loss-during-joins
     site-loss-webrtc)
   add_test(NAME scenario.stability.${name} COMMAND listcast-sim
@@ -83,6 +90,7 @@ set_tests_properties(scenario.stability.link-stall.one-second PROPERTIES LABELS 
 listcast_add_scenario_test(attribution/hidden-loss)
 listcast_add_scenario_test(attribution/small-losses)
 listcast_add_scenario_test(attribution/many-faults)
+listcast_add_scenario_test(attribution/many-faults SEED 2)
 # A known issue (docs/known-issues.md): P5 must fail, and no other check.
 listcast_add_scenario_test(attribution/no-blame --group video --call-count 8)
 set_tests_properties(scenario.attribution.no-blame PROPERTIES
@@ -124,6 +132,7 @@ foreach(home_link_file IN LISTS home_link_files)
   # C4 covers the loss of one site, not of all relays. Each file has its own window for C5's load.
   listcast_add_scenario_test(home-links/${stem} EXCLUDE C4 "C5 offered")
 endforeach()
+listcast_add_scenario_test(home-links/fallback-small-calls SEED 3 EXCLUDE C4 "C5 offered")
 # A known issue (docs/known-issues.md): the first check must fail, and no other one.
 set_tests_properties(scenario.home-links.mixed-call PROPERTIES
   PASS_REGULAR_EXPRESSION "\"valid\":true,\"checks\":.{[^}]*\"status\":\"fail\""
