@@ -219,3 +219,23 @@ A program file that the linker has written ran 2% slower than its copy, so both 
 - **Our third is flat, and waits for memory.** No function but the prefetch has over 1.1%, and profile-guided optimization gains 3%.
 - **One browser per call** pays a second cipher, a read per batch, and about 190 sends per second to its relay (computed). A millisecond of hold buys 4% wherever it is, and the limit of 10 ms is spent. One socket and one session per thread
   and relay would batch across calls. Relays assign sessions to their threads by call, so that needs a new protocol.
+
+## All changes together, against release 0.6.0
+
+Alternated on 32-vCPU EPYC (family 25) virtual machines, without profile guidance. [performance.md](../docs/performance.md#browsers) has the reference scenarios, whose host was quiet.
+The trials' host was not: the virtual CPUs waited 4, 7 and 21 s in the runs of 0.6.0, and 36, 7 and 34 s in the new ones. Each cell has 0.6.0 / the new version, in three trials of 4 s.
+
+| Load | Passed | p99, ms | Worst loss, % | µs per delivered packet |
+|---|---|---|---|---|
+| One core, 120 browsers | 2 / 1 | 7 to 211 / 7 to 18 | 11 / 0 | 4.8 to 8.0 / 4.9 to 7.0 |
+| 132 | 1 / 0 | 7 to 64 / 10 to 236 | 0 / 6 | 4.8 to 6.3 / 5.1 to 6.8 |
+| 150 | 1 / 0 | 7 to 78 / 22 to 327 | 0 / 7 | 4.4 to 5.5 / 5.9 to 6.3 |
+| 168 | 1 / 0 | 8 to 29 / 128 to 382 | 0 / 35 | 4.5 to 4.9 / 6.7 to 7.8 |
+| One per call, 60 per gateway | 0 / 0 | 22 to 35 / 15 to 443 | 0 / 21 | 11.8 to 12.7 / 12.1 to 13.6 |
+| 72 | 0 / 0 | 12 to 117 / 46 to 777 | 4 / 11 | 11.4 to 11.9 / 11.3 to 11.7 |
+| 85 | 0 / 0 | 69 to 588 / 33 to 404 | 21 / 26 | 10.8 to 12.2 / 10.4 to 12.3 |
+
+A join took 9.1, 6.8 and 7.3 ms of CPU time with 0.6.0, and 8.0, 5.5 and 8.2 ms now.
+
+**The new version was worse in every trial with 150 and 168 browsers.** So both then ran at the same time, in six rounds with swapped CPUs, and that did not recur: the new CPU time per packet was 0.98 of the old at the median of 18 pairs (0.68 to 1.21).
+Each passed 3 of 6 trials with 120 browsers, and none with 150 or 168. Six of the 36 trials were invalid. These runs establish no capacity, and do not confirm 120 or 60 on such a host.
