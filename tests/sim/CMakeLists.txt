@@ -50,8 +50,8 @@ add_test(NAME sim.seed_60003282 COMMAND listcast-sim --seed 60003282)
 # A fallback has exceeded a slow uplink.
 add_test(NAME sim.seed_16009302 COMMAND listcast-sim --seed 16009302)
 # Known issues (docs/known-issues.md).
-set(failing_seeds 16033217 12002604 71001157 60016166)
-set(failed_promises C5 C5 Q5 P5)
+set(failing_seeds 16033217 12002604 71001157 92007119 92013416 60016166)
+set(failed_promises C5 C5 Q5 Q5 Q5 P5)
 foreach(seed promise IN ZIP_LISTS failing_seeds failed_promises)
   add_test(NAME sim.seed_${seed} COMMAND listcast-sim --seed ${seed} --expect-failure ${promise})
 endforeach()
